@@ -43,7 +43,7 @@ COMMANDS = (
     "audit",
     "backup create backup-{n}",
     "backup verify backup-{n}",
-    "backup restore backup-{n} --from source --directory restored-{n}",
+    "backup rehearse backup-{n} --from source --directory restored-{n} --server {address}",
 )
 # These change what the commands above would measure, so they run afterwards.
 FINAL_COMMANDS = ("member add --csv list-{n}.csv", "model rollback {version}")
@@ -96,9 +96,11 @@ def main() -> None:
         with LocalCluster.open(source) as cluster, Transport(cluster.admin_kit) as admin:
             summaries = admin.request_json("GET", "/v1/report-summaries")["summaries"]
             version = summaries[-1]["version"]
+            addresses = (server.config.address for server in cluster.servers)
+            address = ",".join(f"{item.host}:{item.base_port}" for item in addresses)
             for commands in (COMMANDS, FINAL_COMMANDS):
                 for n, template in ((n, command) for n in repetitions for command in commands):
-                    command = template.format(n=n, version=version)
+                    command = template.format(n=n, version=version, address=address)
                     samples[template].append(time_command(command, cluster.admin_kit, directory))
         start_seconds = [
             time_restored_start(directory / f"restored-{n}", summaries) for n in repetitions

@@ -36,6 +36,21 @@ rounds, or 2.5 half-lives. They are shifted instead, so the size of the gap has 
 estimate can be generous. A test compares three rounds after a restore, from 3 servers to 1 and from
 1 to 3, with the same rounds on the original cluster: the weights agree within 1e-5.
 
+## Numbers from the clock
+
+Up to 0.4, the skip was the backup's age divided by the length of a round. Each input could be wrong: a second restore from an unlinked
+directory, rounds shortened through the HTTP API, a slow clock. Each fix recorded more in the kits, and left a remainder.
+
+A restore now starts at 100 times the seconds since the authority's certificate became valid. Every copy of the directory has that certificate,
+so all restores share one scale without sharing a record. An epoch counter was rejected on paper: two restores of one backup choose the same one.
+
+The cost is large numbers, from 6 × 10⁷ to 9.5 × 10¹⁰ when the authority expires, and ten times that for releases. They fit the 12-digit keys and
+JavaScript's integers. Three readers counted through the gap, and had to change: the pages of `/v1/report-summaries`, the dashboard, and the final
+audit of `layerfair verify`.
+
+Nothing enforces fewer than 100 rounds a second. A round needs a download, an upload, an evaluation and several synced transactions in sequence,
+and only the average since the previous restore matters.
+
 ## Keeping objects during a backup
 
 Retrying with a new snapshot whenever an object has been collected needs no server state, but it

@@ -10,5 +10,5 @@
 - **Cost:** A server reads that list at each handshake with a peer. A certificate that was renewed in the abandoned directory,
   or one of a rehearsal, stays valid until the next restore or move.
 - **Tests:**
-  `tests/admin/test_restore_records.py::test_restore_revokes_the_certificates_of_an_abandoned_move_and_a_rehearsal`,
+  `tests/admin/test_restore_records.py::test_restore_revokes_the_certificates_of_an_abandoned_move_and_restore`,
   `tests/tls/test_certificate_revocation.py::test_certificates_of_an_abandoned_move_are_refused`

@@ -5,11 +5,8 @@
   up.
 - **Cause:** A restore copies the authority and the credentials, so that members need no new kits, and cannot reach
   servers that it assumes lost.
-- **Fix:** **Not fixed.** The deployments never mix: servers compare deployment IDs, and a Python client that has read
-  the restored deployment's status refuses the old certificates. A member that reaches only old servers cannot learn of
-  the restore from anyone. Step 1 of the manual, stopping them, remains necessary.
-- **Rejected:** Considered, and not built. Stopping the old servers from the restored ones would let a rehearsal stop
-  production, and misses those that are cut off. Refusing a restore while old servers answer forbids rehearsals, and
-  misses those that return later. New credentials for all members would not invalidate the old ones on the old servers.
-
-**Test,** expected to fail: `tests/known_issues/test_open_server_bugs.py::test_old_servers_acknowledge_no_update_after_a_restore`
+- **Fix:** [A restore seals the old servers](../superseded-servers.md), and the new ones keep sending that order.
+- **Rejected:** 0.4 rejected sealing, because a rehearsal could then have stopped production. Rehearsals are now a separate command.
+- **Limit:** An old majority that no new server reaches, which the failure model excludes.
+- **Test:** `tests/admin/test_superseded_servers.py::test_restore_seals_running_servers_and_takes_their_final_access_list` and
+  `test_lost_site_is_sealed_when_it_returns_even_after_a_move`

@@ -5,4 +5,5 @@
 - **Cause:** [The check](rehearsal-captures-members.md) found the later servers only through the link to their directory.
 - **Fix:** It also probes every other announced URL.
 - **Cost:** A restore to an announced address waits up to 10 s more if an earlier machine does not answer, and is refused while a move's old server still forwards.
-- **Test:** `tests/admin/test_restore_records.py::test_rehearsal_is_refused_at_the_old_address_after_the_moved_directory_is_renamed`
+- **Replaced in 0.5:** [A rehearsal has its own authority and kits](../superseded-servers.md), so it needs no such handling.
+- **Test:** `tests/admin/test_superseded_servers.py::test_rehearsal_shares_nothing_with_its_source`

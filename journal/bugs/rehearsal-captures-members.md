@@ -12,5 +12,5 @@
 - **Rejected:** Refusing them always. A real restore to earlier addresses is useful, because old kits work there.
 - **Cost:** A running rehearsal must be stopped before a real restore. Such a restore waits up to 10 s for each old server that does not answer. Servers that it cannot reach count as stopped,
   which leaves [that open bug](old-servers-accept-kits-after-restore.md). See also [its later gaps](rehearsal-check-misses-addresses.md).
-- **Test:** `tests/admin/test_restore_records.py::test_rehearsal_is_refused_at_an_address_that_members_may_have` and
-  `test_rehearsal_from_the_directory_before_a_move_is_refused_at_its_address`.
+- **Replaced in 0.5:** [A rehearsal has its own authority and kits](../superseded-servers.md), so it needs no such handling.
+- **Test:** `tests/admin/test_superseded_servers.py::test_rehearsal_shares_nothing_with_its_source`

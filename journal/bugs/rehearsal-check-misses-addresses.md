@@ -8,11 +8,6 @@
   A restore that finds no ready server records its addresses. A server that accepts a connection and does not answer counts as running.
 - **Rejected:** Recording every restore's addresses forbids repeating a rehearsal. Counting an unreachable server as running forbids a real restore to
   earlier addresses, and still misses one that is restarting.
-- **Cost:** A deployment that once had a loopback address cannot be rehearsed at that port. **Still open:** a rehearsal that is prepared while no
-  server can be reached has the same inputs as a real restore, so it is accepted at any address. Likewise, a real restore records its addresses only
-  if the old servers and every rehearsal were stopped first. Both are cases of
-  [old servers that run after a restore](old-servers-accept-kits-after-restore.md).
-- **Test:** `tests/admin/test_restore_records.py::test_rehearsal_check_finds_an_alias_and_a_paused_server` and
-  `test_rehearsal_is_refused_at_the_address_of_an_earlier_restore`
-
-**Test of the open part,** expected to fail: `tests/known_issues/test_open_server_bugs.py::test_rehearsal_that_is_prepared_during_an_outage_receives_no_update`
+- **Remainder:** A rehearsal that was prepared while no server could be reached had the same inputs as a real restore, and was accepted at any address.
+- **Replaced in 0.5:** [A rehearsal has its own authority and kits](../superseded-servers.md), so it needs no such handling.
+- **Test:** `tests/admin/test_superseded_servers.py::test_rehearsal_shares_nothing_with_its_source`

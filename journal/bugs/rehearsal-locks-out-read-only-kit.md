@@ -6,4 +6,5 @@
   certificates that the rehearsal revokes, which are the running servers'.
 - **Fix:** Outside its own directory, an operator's kit saves revoked serial numbers under its list of URLs.
 - **Cost:** Such a kit learns them again from the status after its URLs change. Serial numbers that an earlier release saved still apply to every kit.
-- **Test:** `tests/admin/test_restore_records.py::test_rehearsal_revokes_no_server_for_kits_that_share_its_state`
+- **Replaced in 0.5:** [A rehearsal has its own authority and kits](../superseded-servers.md), so it needs no such handling.
+- **Test:** `tests/admin/test_superseded_servers.py::test_rehearsal_shares_nothing_with_its_source`

@@ -10,9 +10,6 @@
   the dashboard reads a page for each 2,000, and release numbers would pass 2³¹ in 25 days. Servers that keep to the rate of their backups
   would ignore the setting for ever, since they cannot know which backups still exist.
 - **Cost:** With rounds of 600 s, a restore skips 2,880 numbers for each day of the backup's age instead of 288.
-- **Still open:** Rounds that are more than halved, to below 30 s, in `layerfair.toml`, through the HTTP API or in another copy of the
-  deployment directory. No input of the restore reveals that, so it needs `--last-version`. Python clients refuse the lower number.
-- **Test:** `tests/admin/test_restore_records.py::test_restore_allows_for_any_rounds_that_a_kit_on_another_machine_can_set`
-
-**Test of the open part,** expected to fail:
-`tests/known_issues/test_open_server_bugs.py::test_restore_allows_for_very_short_rounds_that_were_set_through_the_http_api`
+- **Remainder:** Rounds below 30 s that were set in `layerfair.toml` or through the HTTP API. The first rejected option fixes that.
+- **Replaced in 0.5:** [Version numbers follow the clock](../restore-version-numbers.md#numbers-from-the-clock), and nothing records `round_seconds`.
+- **Test:** `tests/admin/test_restored_versions.py::test_unlinked_restores_follow_short_rounds_that_were_set_through_the_http_api`

@@ -5,4 +5,5 @@
 - **Cause:** The command recorded the new length only after the reply.
 - **Fix:** It also records the length before it sends the request.
 - **Cost:** After a refused request, a restore skips more numbers than necessary.
-- **Test:** `tests/admin/test_restore_records.py::test_restore_allows_for_shortened_rounds_if_the_reply_was_lost`
+- **Replaced in 0.5:** [Version numbers follow the clock](../restore-version-numbers.md#numbers-from-the-clock), and nothing records `round_seconds`.
+- **Test:** `tests/admin/test_restored_versions.py::test_unlinked_restores_follow_short_rounds_that_were_set_through_the_http_api`

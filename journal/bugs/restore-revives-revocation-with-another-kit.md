@@ -11,11 +11,9 @@
 - **Rejected:** Recording every revocation in the user's state directory would also cover copies, but hides state
   outside the directory that operators are told to keep. Refusing a revocation that reaches no deployment directory leaves a leaked
   credential valid now, to protect a restore that may never happen.
-- **Cost:** A restore waits up to 10 s for each set of old or rehearsed servers that does not answer.
-- **Still open:** a revocation through the HTTP API or on another machine, after the latest backup or access command, once the servers are
-  stopped. No fix exists: the backup and the directory are then byte for byte the same with and without the revocation, so a restore that
-  refuses this credential must refuse all. It would then issue new kits from the same list, the revoked member's included.
-- **Test:** `tests/admin/test_restore_records.py::test_revocation_with_a_copied_kit_survives_a_restore`,
-  `test_restore_reads_unrecorded_revocations_from_running_servers` and `test_restore_does_not_revive_the_kit_that_running_servers_refuse`
-
-**Test of the open part,** expected to fail: `tests/known_issues/test_open_server_bugs.py::test_revocation_through_the_http_api_survives_a_restore`
+- **Remainder:** Once the servers are lost, the backup and the directory are byte for byte the same with and without the revocation, so a
+  restore that refuses this credential must refuse all.
+- **Third attempt:** It does [refuse all](../superseded-servers.md), unless it has sealed the old servers and has their final list. Members get 503 until the
+  operator confirms the list, and named credentials are replaced.
+- **Test:** `tests/admin/test_superseded_servers.py::test_restore_without_the_final_access_list_fails_closed` and
+  `test_list_of_a_deployment_before_an_earlier_restore_is_not_final`

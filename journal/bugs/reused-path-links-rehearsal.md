@@ -7,5 +7,6 @@
 - **Fix:** A kit whose predecessor is another existing kit is no successor, and only mutual links are repaired.
 - **Cost:** None.
 - **Test:** `tests/admin/test_restore_records.py::test_reused_path_does_not_make_production_succeed_a_rehearsal`
-- **Open:** The fix fails once the true predecessor has been deleted, which looks like a renamed one. Telling them apart needs an identity in each link.
-  `test_reused_path_links_no_rehearsal_after_the_source_is_deleted` is an expected failure.
+- **Remainder:** That failed once the true predecessor had been deleted, which looks like a renamed one.
+- **Second fix:** A kit records its successors' deployment IDs, and a path only locates them. A link that 0.4 wrote counts only if it is mutual.
+  New rehearsals are not linked at all. The test is `test_reused_path_links_no_rehearsal_after_the_source_is_deleted`.

@@ -9,5 +9,6 @@
 - **Rejected:** Raising `published_version` in `roster.json` would let a stale list count as the later one.
 - **Cost:** Numbers jump further. A restore by 0.3 left no mark, and counts only if it wrote the `--from` directory,
   whose renumbered backup then stands in.
-- **Test:** `tests/admin/test_restore_records.py::test_each_restore_continues_above_all_earlier_ones` and
-  `test_restore_allows_for_rounds_that_were_shortened_after_the_backup`
+- **Remainder:** A restore from an unlinked copy of the directory saw no mark.
+- **Replaced in 0.5:** [Version numbers follow the clock](../restore-version-numbers.md#numbers-from-the-clock), and nothing records `round_seconds`.
+- **Test:** `tests/admin/test_restored_versions.py::test_unlinked_restores_follow_short_rounds_that_were_set_through_the_http_api`

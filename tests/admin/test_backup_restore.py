@@ -123,7 +123,13 @@ def test_members_continue_with_their_kits_and_never_see_an_older_version(tmp_pat
         run_command(admin_kit, "model", "export", 1, "-o", tmp_path / "first")
         assert hashlib.sha256((tmp_path / "first").read_bytes()).hexdigest() == models[0].digest
         actions = [entry["action"] for entry in read_json(admin_kit, "audit")]
-        assert actions == ["backup.start", "backup.restore", "model.export"]
+        assert actions == [
+            "backup.start",
+            "backup.restore",
+            "member.confirm",
+            "administrator.rotate",
+            "model.export",
+        ]
         assert not (restored.servers[0].config.directory / "restore").exists()
 
 
@@ -141,6 +147,7 @@ def test_interrupted_load_resumes_with_a_closed_round(cluster, admin, tmp_path):
         path = next((server.config.directory / "restore").rglob("update-*"))
         path.rename(tmp_path / "removed")
         server.start()
+        run_command(None, "cluster", "activate", "--directory", restored.directory)
         wait_until(lambda: f"{path} is missing" in server.log_path.read_text())
         assert not server.is_ready()
         server.kill()
@@ -165,23 +172,12 @@ def test_backup_before_the_first_round_restores_twice(cluster, tmp_path):
     cluster.close()
     for index in (1, 2):
         backup_directory = tmp_path / f"backup-{index - 1}"
-        options = ("--last-version", 1000 * index)
+        options = ("--last-version", 10**10 * index)
         cluster = restore_cluster(cluster, backup_directory, tmp_path / str(index), *options)
         with cluster, Client(cluster.member_kits["member-001"]) as client:
-            assert client.fetch_model().version == 1000 * index + 100
+            assert client.fetch_model().version == 10**10 * index + 100
             run_command(cluster.admin_kit, "backup", "create", tmp_path / f"backup-{index}")
-            assert publish_next_version(client).version == 1000 * index + 101
-
-
-def test_restore_skips_a_version_that_the_member_list_has_recorded(cluster, admin, tmp_path):
-    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
-    admin.request_json("PATCH", "/v1/admin/settings", body=FAST_ROUNDS)
-    with Client(cluster.member_kits["member-001"]) as client:
-        version = [publish_next_version(client) for _ in range(2)][-1].version
-    run_command(cluster.admin_kit, "member", "add", "later")
-    arguments = ("--from", cluster.directory, "--directory", tmp_path / "new", "--last-version", 0)
-    output = run_command(None, "backup", "restore", tmp_path / "backup", *arguments)
-    assert f"continues as version {version + 100}" in output
+            assert publish_next_version(client).version == 10**10 * index + 101
 
 
 def test_objects_are_held_while_rounds_pass_and_a_server_fails(tmp_path):

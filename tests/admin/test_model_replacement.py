@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from safetensors.numpy import load_file, save, save_file
+from support.backups import restore_cluster
 from support.cluster import create_small_weights, restart_server, start_cluster, wait_until
 from support.commands import read_json, run_command
 from support.injection import Injector, wait_until_healthy
@@ -16,7 +17,6 @@ from layerfair import Client
 from layerfair.client import StaleUpdateError, UpdateIdConflictError
 from layerfair.client.best_versions import keep_version, load_best_version
 from layerfair.client.member import iterate_versions
-from layerfair.cluster.local import LocalCluster
 from layerfair.errors import ConfigurationError
 
 SETTINGS = {"round_seconds": 0.05, "evaluation_timeout": 0.2, "step_encoding": "float32"}
@@ -185,12 +185,8 @@ def test_wiped_server_and_restored_backup_use_the_new_schema(tmp_path):
         assert list(list_layers(check_round_moves_every_weight(client))) == ["block"]
         run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
         assert_no_unexpected_errors(cluster)
-    address = f"127.0.0.1:{cluster.servers[0].config.address.base_port}"
-    options = {"from": cluster.directory, "directory": tmp_path / "restored", "server": address}
-    arguments = [f"--{name}={value}" for name, value in options.items()]
-    run_command(None, "backup", "restore", tmp_path / "backup", *arguments)
     with (
-        LocalCluster.open(tmp_path / "restored", is_new=True) as restored,
+        restore_cluster(cluster, tmp_path / "backup", tmp_path / "new", server_count=1) as restored,
         Client(restored.member_kits["member-001"], upload_dtype="float32") as client,
     ):
         assert list(list_layers(check_round_moves_every_weight(client))) == ["block"]

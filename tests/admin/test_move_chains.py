@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import tomlkit
-from support.backups import restore_cluster
+from support.backups import rehearse_restore, restore_cluster
 from support.cluster import restart_server, wait_until
 from support.commands import add_credential, run_command
 from support.moves import finish_move, list_server_options, prepare_move
@@ -19,6 +19,7 @@ from support.raw_api import RawApi, connect_members
 from layerfair._support.sockets import listen_on_port
 from layerfair.admin import move
 from layerfair.client import Transport
+from layerfair.cluster.activation import activate_cluster
 from layerfair.cluster.maintenance import replace_machine
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.cluster.provisioning import Deployment, parse_addresses
@@ -83,6 +84,7 @@ def test_two_snapshots_are_never_mixed(cluster, tmp_path, stack, monkeypatch):
 
 async def test_published_version_does_not_count_as_an_opened_move(cluster, tmp_path, stack):
     target = prepare_move(stack, cluster, tmp_path / "moved", 1)
+    activate_cluster(Deployment(target.directory), 120)
     with Transport(target.admin_kit / "move", retry_timeout=120) as transport:
         transport.pool.probe_path = "/healthz"
         assert not transport.request_json("GET", "/move/progress")["is_open"]
@@ -185,9 +187,7 @@ def test_old_server_sends_no_credential_to_a_replaced_machine(cluster, tmp_path,
 
 def test_rotation_with_the_old_kit_reaches_the_moved_directory(cluster, tmp_path, stack):
     run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
-    rehearsal = restore_cluster(
-        cluster, tmp_path / "backup", tmp_path / "rehearsal", server_count=1
-    )
+    rehearsal = rehearse_restore(cluster, tmp_path / "backup", tmp_path / "rehearsal")
     stack.enter_context(rehearsal)
     finish_move(target := prepare_move(stack, cluster, tmp_path / "moved", 1))
     run_command(cluster.admin_kit, "cluster", "rotate-admin", "--timeout", 120)
@@ -315,6 +315,7 @@ def test_object_that_changed_on_a_disk_is_not_loaded(cluster, tmp_path, stack, m
 
     model = connect_members(cluster)[0].complete_round()
     target = prepare_move(stack, cluster, tmp_path / "moved", 1)
+    activate_cluster(Deployment(target.directory), 120)
     wait_until(lambda: "now the coordinator" in target.servers[0].log_path.read_text())
     download_object = move.SnapshotSource.download_object
     with monkeypatch.context() as context:

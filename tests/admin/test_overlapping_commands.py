@@ -120,6 +120,7 @@ runpy.run_module("layerfair.cli", run_name="__main__")
 """
     add_credential(cluster.admin_kit, "monitor", "auditor")
     run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.servers[0].stop()
     (directory := tmp_path / "restored").mkdir()
     (directory / "notes.txt").touch()
     arguments = ("backup", "restore", tmp_path / "backup", "--from", cluster.directory)

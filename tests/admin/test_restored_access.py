@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 from support.backups import restore_cluster
 from support.cluster import copy_deployment, start_cluster
-from support.commands import add_credential, run_command
+from support.commands import add_credential, read_json, run_command
 from support.raw_api import RawApi
 
 from layerfair.cluster.local import LocalCluster
@@ -38,26 +38,20 @@ def test_revoked_credentials_stay_revoked(cluster, tmp_path, older_input):
     if older_input == "directory":
         run_command(admin_kit, "backup", "create", tmp_path / "backup")
     cluster.close()
-    with restore_cluster(source, tmp_path / "backup", tmp_path / "restored") as restored:
-        assert not any(map(is_accepted, revoked))
-        for kit in (admin_kit, restored.admin_kit, later_kit, member_kits["member-002"]):
+    with restore_cluster(
+        source, tmp_path / "backup", tmp_path / "restored", restores_access=False
+    ) as restored:
+        run_command(restored.admin_kit, "member", "confirm")
+        assert not any(map(is_accepted, [*revoked, RawApi(admin_kit), RawApi(later_kit)]))
+        reissued_kit = restored.directory / "credentials" / "later"
+        for kit in (restored.admin_kit, reissued_kit, member_kits["member-002"]):
             assert is_accepted(RawApi(kit)), kit
-        if older_input == "backup":
-            assert is_accepted(RawApi(restored.directory / "credentials" / "later"))
+        credentials = read_json(restored.admin_kit, "credential", "list")
+        assert [credential["name"] for credential in credentials] == ["admin", "later"]
 
 
-@pytest.mark.parametrize(
-    ("steps", "valid_index"),
-    [
-        ("copy rotate backup", 1),
-        ("backup rotate copy", 1),
-        ("rotate backup rotate copy", 2),
-        ("rotate copy rotate backup", 2),  # The backup has retired the copy's credential.
-        # A backup of 0.3 retires none, so the copy's may be older: only the restore's own is valid.
-        ("rotate rotate backup rotate copy", None),
-    ],
-)
-def test_rotation_that_saved_no_access_list(cluster, tmp_path, steps, valid_index):
+@pytest.mark.parametrize("steps", ["rotate backup rotate copy", "rotate copy rotate backup"])
+def test_rotation_that_saved_no_access_list(cluster, tmp_path, steps):
     apis = [RawApi(cluster.admin_kit)]
     for step in steps.split():
         if step == "copy":
@@ -70,9 +64,11 @@ def test_rotation_that_saved_no_access_list(cluster, tmp_path, steps, valid_inde
             assert apis[-1].request("PUT", "/v1/admin/credential", body.encode()).status == 204
             apis.append(RawApi(cluster.admin_kit))
     cluster.close()
-    with restore_cluster(source, tmp_path / "backup", tmp_path / "restored") as restored:
+    with restore_cluster(
+        source, tmp_path / "backup", tmp_path / "restored", restores_access=False
+    ) as restored:
         assert is_accepted(RawApi(restored.admin_kit))
-        assert list(map(is_accepted, apis)) == [index == valid_index for index in range(len(apis))]
+        assert not any(map(is_accepted, apis))
 
 
 def test_older_directory_restores_no_old_address_or_certificate(tmp_path):

@@ -4,10 +4,9 @@ import json
 from contextlib import ExitStack
 
 import pytest
-from support.backups import restore_cluster
+from support.backups import rehearse_restore, restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
-from support.known_issues import check_promise, mark_known_issue
 from support.raw_api import RawApi, connect_members
 
 from layerfair.client import Transport
@@ -23,23 +22,30 @@ def test_old_rollback_does_not_mark_later_versions_as_discarded(cluster, tmp_pat
     admin.wait_for_report(last_version)
     run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
     cluster.close()
-    options = ("--last-version", last_version)
-    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored", *options):
-        member.complete_round()
+    # A rehearsal skips the fewest numbers, so that shifted ranges would land on old versions.
+    with rehearse_restore(cluster, tmp_path / "backup", tmp_path / "restored") as restored:
+        connect_members(restored)[0].complete_round()
         expected = [[2, 4], [last_version + 1, last_version + 99]]
-        assert admin.get_json("/v1/status")["discarded_versions"] == expected
+        assert RawApi(restored.admin_kit).get_json("/v1/status")["discarded_versions"] == expected
 
 
-@mark_known_issue("`limit` counts round numbers, including those that a restore skipped")
 def test_page_of_summaries_continues_after_the_skipped_numbers(cluster, tmp_path):
-    member, admin = connect_members(cluster)[0], RawApi(cluster.admin_kit)
-    admin.wait_for_report(member.complete_round().version)
+    def read_page(query):
+        page = member.get_json(f"/v1/report-summaries?{query}")
+        return [summary["round_number"] for summary in page["summaries"]], page.get("next_round")
+
+    member = connect_members(cluster)[0]
+    member.wait_for_report([member.complete_round() for _ in range(3)][-1].version)
     run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
     cluster.close()
     with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored"):
-        admin.wait_for_report(member.complete_round().version)
-        page = admin.get_json("/v1/report-summaries?first_round=2&limit=10")
-        check_promise(page["summaries"], "the page is empty, although later reports exist")
+        member.wait_for_report(last := member.complete_round().version)
+        assert read_page("first_round=4&limit=10") == ([last - 1, last], None)
+        assert read_page("first_round=0&limit=3") == ([1, 2, 3], last - 1)
+        assert read_page("first_round=3&limit=2") == ([3, last - 1], last)
+        assert read_page("first_round=2&limit=0") == ([], 2)
+        assert read_page(f"first_round={last + 1}") == read_page("limit=0") == ([], None)
+        assert read_page("limit=4") == ([2, 3, last - 1, last], None)
 
 
 def test_expired_good_versions_are_not_discarded_after_many_rollbacks(tmp_path):
@@ -185,16 +191,18 @@ def test_restore_rejects_a_pending_update_of_a_long_discarded_version(cluster, t
     models = [member.complete_round() for _ in range(2)]
     run_command(cluster.admin_kit, "model", "rollback", 1)
     member.fetch_model(2)
-    last_version = [member.complete_round() for _ in range(100)][-1].version
+    for _ in range(100):
+        member.complete_round()
     run_command(cluster.admin_kit, "cluster", "pause")
     for late, model in zip(late_members, models, strict=True):
         assert late.put_update("pending", model).status == 200
     run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
     cluster.close()
-    options = ("--last-version", last_version)
-    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored", *options):
+    # A rehearsal skips the fewest numbers, so that a shifted base would land on an old version.
+    with rehearse_restore(cluster, tmp_path / "backup", tmp_path / "restored") as restored:
+        member, *late_members = connect_members(restored)
         member.put_evaluation(model := member.fetch_model())
-        run_command(cluster.admin_kit, "cluster", "resume")
+        run_command(restored.admin_kit, "cluster", "resume")
         member.put_evaluation(member.fetch_model(model.version))
         member.wait_for_report(model.version + 1)
         states = [late.get_receipt("pending")["state"] for late in late_members]

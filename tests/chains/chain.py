@@ -172,6 +172,8 @@ class Chain:
             document["rounds"].update(retained_versions=10_000, release_interval=5)
             path.write_text(tomlkit.dumps(document))
         self.servers = self._start_machines(self.directory)
+        if not self.commands.environment:
+            self._run_with_directory("cluster", "activate")
         self._wait_until_healthy()
         for member_id in _PERMANENT_IDS:
             self._start_member(member_id)
@@ -261,6 +263,9 @@ class Chain:
         assert all(n < first_version for kind, n in self.ledger.digests if kind == "version")
         self.ledger.restored_versions.add(first_version)
         self.directory, self.servers = directory, self._start_machines(directory)
+        if not self.commands.environment:
+            self._run_with_directory("cluster", "activate", generator=generator, call_count=12)
+            self._run_with_kit("member", "confirm", generator=generator, call_count=6)
         if has_new_addresses or "Every address is new" in output:
             self._send_addresses()
 

@@ -56,11 +56,7 @@ def test_local_cluster_resumes_a_released_deployment(release, tmp_path, server_c
 def test_released_backup_is_restored(release, tmp_path):
     source, expected = open_released_cluster(release, tmp_path, 3)
     source.close()
-    address = f"127.0.0.1:{source.servers[0].config.address.base_port}"
-    options = {"from": source.directory, "directory": tmp_path / "restored", "server": address}
-    arguments = [f"--{name}={value}" for name, value in options.items()]
-    run_command(None, "backup", "restore", tmp_path / "backup", "--last-version=50", *arguments)
-    with LocalCluster.open(tmp_path / "restored", is_new=True) as cluster:
+    with restore_cluster(source, tmp_path / "backup", tmp_path / "new", server_count=1) as cluster:
         administrator = RawApi(cluster.admin_kit)
         for number in range(1, LAST_VERSION + 1):
             path = f"/v1/reports/{number}"

@@ -8,13 +8,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import TypeVar
 
 from layerfair._support.files import create_directory, sync_path
 from layerfair._support.serialization import decode_json
 from layerfair.admin.access import save_access_list
 from layerfair.admin.downloads import download_file
-from layerfair.admin.session import AdminSession
+from layerfair.admin.session import AdminSession, open_session
 from layerfair.backup.manifest import (
     CHECKSUMS_NAME,
     OBJECTS_NAME,
@@ -26,14 +27,20 @@ from layerfair.backup.manifest import (
     get_object_name,
     open_backup,
 )
+from layerfair.backup.seal_order import encode_backup_message
 from layerfair.client.call import Call
-from layerfair.client.errors import ApiError
+from layerfair.client.errors import ApiError, AuthenticationError
 from layerfair.client.state import lock_file
 from layerfair.cluster.locks import LOCK_FILE_NAME
+from layerfair.cluster.provisioning import Deployment
+from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError, LayerfairError
+from layerfair.protocol.kit import write_kit
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
 from layerfair.storage.layout import ObjectReference
+from layerfair.tls.certificates import load_authority
+from layerfair.tls.signatures import sign_message
 
 Result = TypeVar("Result")
 ProgressCallback = Callable[[int, int], None]
@@ -171,7 +178,7 @@ class SnapshotSource:
             timeout, requested_at = _SNAPSHOT_TIMEOUT_SECONDS, time.time()
             with call.open_response("PUT", self._target, stall_timeout=timeout) as connection:
                 manifest = decode_json(Manifest, connection.read_body())
-            # Either clock may be ahead, and a restore must not underestimate the backup's age.
+            # Either clock may be ahead, and a restore refuses a backup that is dated in the future.
             return replace(manifest, created_at=min(manifest.created_at, requested_at))
 
         return self.session.transport.execute(f"PUT {self._target}", attempt_snapshot, timeout=None)
@@ -190,6 +197,26 @@ def create_backup(
     with suppress(LayerfairError, OSError):
         save_access_list(session)
     return copied
+
+
+def create_sealed_backup(
+    deployment: Deployment, directory: Path, timeout: float, on_progress: ProgressCallback
+) -> CopiedSnapshot:
+    """Back up a permanently sealed deployment, which accepts only its authority's signature."""
+    authority = load_authority(deployment.authority_directory)
+    message = encode_backup_message(read_deployment_id(deployment.load_server_configs()[0]))
+    urls = [server.url for server in deployment.list_addresses()]
+    with TemporaryDirectory() as name, _claim_directory(directory):
+        signature = sign_message(authority, message)
+        kit = write_kit(Path(name), None, urls, authority.certificate_pem, signature)
+        with open_session(kit.directory, timeout) as session:
+            session.transport.pool.probe_path = "/healthz"  # A sealed server is never ready.
+            try:
+                return _write_backup(session, directory, on_progress)
+            except AuthenticationError:
+                raise ConfigurationError(
+                    f"the servers at {', '.join(urls)} are not sealed; omit --sealed"
+                ) from None
 
 
 def _write_backup(

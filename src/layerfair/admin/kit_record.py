@@ -4,11 +4,12 @@ A record only grows. Restores and moves link their directory to their source's, 
 share their records, so it does not matter which of them a command or a restore uses.
 """
 
+import json
 import logging
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 from urllib.parse import quote, unquote_to_bytes
@@ -27,35 +28,33 @@ MOVE_SOURCE_FILE_NAME = "source-directory"  # Relative to the new deployment's d
 
 
 @dataclass(frozen=True)
-class VersionMark:
-    """At `time` on the operator's clock, `version` was published, with rounds of this length."""
-
-    version: int
-    time: float
-    round_seconds: float
-
-
-@dataclass(frozen=True)
 class KitRecord:
     format_version: Literal[1] = 1
     revoked_hashes: frozenset[str] = frozenset()
     """Of the credentials that a command has rotated, revoked or tried to revoke."""
-    version_marks: frozenset[VersionMark] = frozenset()
+    highest_version: int = 0
+    """The highest version at which a restore has started."""
     issued_serials: frozenset[str] = frozenset()
     """Of the certificates that commands after `init` have issued, whether or not they were used."""
     predecessors: frozenset[str] = frozenset()
     """Like `successors`, percent-encoded paths of kits, relative to this one."""
     successors: frozenset[str] = frozenset()
+    successor_ids: frozenset[str] = frozenset()
+    """A path only locates a successor. Another deployment's directory may have reused it."""
+    deployment_id: str | None = None
+    """This kit's, if a restore or a move has written it since 0.5."""
     announced_urls: frozenset[str] = frozenset()
-    """Of earlier servers and of prepared moves. Members may still have them."""
+    """Of earlier servers, restores and prepared moves. Members may still have them."""
 
     def merge(self, other: "KitRecord") -> "KitRecord":
         return KitRecord(
             revoked_hashes=self.revoked_hashes | other.revoked_hashes,
-            version_marks=self.version_marks | other.version_marks,
+            highest_version=max(self.highest_version, other.highest_version),
             issued_serials=self.issued_serials | other.issued_serials,
             predecessors=self.predecessors | other.predecessors,
             successors=self.successors | other.successors,
+            successor_ids=self.successor_ids | other.successor_ids,
+            deployment_id=self.deployment_id or other.deployment_id,
             announced_urls=self.announced_urls | other.announced_urls,
         )
 
@@ -95,8 +94,10 @@ def _read_file(directory: Path) -> KitRecord:
     if not os.path.exists(path):  # Unlike Path.exists, also if a parent is not accessible.
         return KitRecord()
     try:
-        return decode_json(KitRecord, path.read_bytes(), is_partial=True)
-    except ValueError as error:
+        record = decode_json(KitRecord, content := path.read_bytes(), is_partial=True)
+        marks = json.loads(content).get("version_marks", ())  # Written by 0.4.
+        return record.merge(KitRecord(highest_version=max([0, *(m["version"] for m in marks)])))
+    except (ValueError, KeyError, TypeError) as error:
         raise ConfigurationError(f"cannot read {path}: {error}") from None
 
 
@@ -125,14 +126,13 @@ def _resolve_links(directory: Path, links: frozenset[str]) -> set[Path]:
     }
 
 
-def _has_other_predecessor(successor: Kit, kit: Kit) -> bool:
-    """Return whether `successor` only reuses the path of a deleted successor of `kit`."""
-    paths = _resolve_links(successor.directory, _read_file(successor.directory).predecessors)
-    paths = set(filter(os.path.exists, paths)) - {successor.directory.resolve()}
-    own_paths = {kit.directory.resolve()}
-    if (origin_path := kit.directory / ORIGIN_FILE_NAME).exists():
-        own_paths.add(Path(os.fsdecode(origin_path.read_bytes())))
-    return bool(paths) and paths.isdisjoint(own_paths)
+def _is_successor(other: Kit, kit: Kit) -> bool:
+    """Return whether `other`, at the path of a successor of `kit`, is that successor."""
+    record = _read_file(other.directory)
+    if record.deployment_id:
+        return record.deployment_id in _read_file(kit.directory).successor_ids
+    # 0.4 recorded no IDs, so its links count only if they are mutual.
+    return kit.directory.resolve() in _resolve_links(other.directory, record.predecessors)
 
 
 def _relink_moved_kit(kit: Kit, old_directory: Path) -> None:
@@ -202,7 +202,7 @@ def list_linked_kits(
                 if path not in visited:
                     linked = load_kit(path)
                     is_successor = not includes_predecessors and link in record.successors
-                    if is_successor and _has_other_predecessor(linked, current):
+                    if is_successor and not _is_successor(linked, current):
                         continue
                     visited.add(path)
                     if is_same_certificate(linked.ca_path.read_bytes(), certificate):
@@ -215,7 +215,12 @@ def read_record(kit: Kit) -> KitRecord:
     union = _read_file(_get_fallback_directory(kit))
     for linked in list_linked_kits(kit):
         union = union.merge(_read_file(linked.directory))
-    return replace(union, predecessors=frozenset(), successors=frozenset())
+    return KitRecord(
+        revoked_hashes=union.revoked_hashes,
+        highest_version=union.highest_version,
+        issued_serials=union.issued_serials,
+        announced_urls=union.announced_urls,
+    )
 
 
 def extend_record(kit: Kit, addition: KitRecord) -> None:

@@ -1,7 +1,7 @@
 """Provision the deployment that succeeds another, in a restore or a move."""
 
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -14,8 +14,8 @@ from layerfair.admin.kit_record import (
     is_writable,
     read_record,
 )
-from layerfair.admin.restored_access import list_old_serials
 from layerfair.backup.manifest import Manifest
+from layerfair.cluster.maintenance import list_serials
 from layerfair.cluster.provisioning import (
     Deployment,
     DeploymentPlan,
@@ -23,9 +23,11 @@ from layerfair.cluster.provisioning import (
     write_identity,
 )
 from layerfair.cluster.replacements import read_replacements
-from layerfair.config import ServerAddress
+from layerfair.config import ServerAddress, merge_addresses
 from layerfair.coordinator.bootstrap import BootstrapFile
+from layerfair.deployment_id import read_deployment_id
 from layerfair.protocol.kit import Kit, load_kit, write_kit
+from layerfair.rounds import keys
 from layerfair.tls.certificates import load_authority, read_serial
 
 _COPIED_SETTINGS = (
@@ -38,7 +40,38 @@ _COPIED_SETTINGS = (
 )
 
 
-def _copy_settings(
+def _list_revoked_serials(servers: Iterable[ServerAddress]) -> set[str]:
+    return {serial for server in servers for serial in server.revoked_serials}
+
+
+def _list_source_serials(source: Deployment) -> set[str]:
+    configs = source.load_server_configs()
+    return {serial for config in configs for serial in list_serials(source, config)}
+
+
+def find_latest_servers(source: Deployment, manifest: Manifest) -> tuple[ServerAddress, ...]:
+    """Return the addresses after the latest replacement or restore, each of which adds serials."""
+    servers = source.list_addresses()
+    revoked_serials = _list_revoked_serials(manifest.servers)
+    if _list_source_serials(source) <= revoked_serials:
+        return manifest.servers or servers
+    if revoked_serials and revoked_serials <= _list_revoked_serials(servers):
+        return servers
+    return merge_addresses(servers, manifest.servers)
+
+
+def _list_old_serials(source: Deployment, manifest: Manifest) -> set[str]:
+    """Return the serial numbers of all server certificates that the source or the backup knows."""
+    used_serials = {
+        keys.parse_last_part(key)
+        for key, _, _ in manifest.entries
+        if key.startswith(keys.CERTIFICATES)
+    }
+    used_serials |= read_record(load_kit(source.admin_kit)).issued_serials
+    return used_serials | _list_revoked_serials(manifest.servers) | _list_source_serials(source)
+
+
+def copy_settings(
     source: Deployment, manifest: Manifest, servers: Sequence[ServerAddress]
 ) -> dict[str, Any]:
     config, *others = source.load_server_configs()
@@ -53,7 +86,7 @@ def _revoke_old_machines(
     source: Deployment, manifest: Manifest, servers: Sequence[ServerAddress]
 ) -> list[ServerAddress]:
     """Return `servers` as a first generation, of which the first revokes all earlier machines."""
-    serials = tuple(sorted(list_old_serials(source, manifest)))
+    serials = tuple(sorted(_list_old_serials(source, manifest)))
     return [
         server.model_copy(update={"generation": 0, "revoked_serials": () if index else serials})
         for index, server in enumerate(servers)
@@ -70,7 +103,7 @@ def write_successor(
 ) -> None:
     """Write server directories with the source's authority, schema and settings."""
     addresses = _revoke_old_machines(source, manifest, servers)
-    settings = _copy_settings(source, manifest, servers)
+    settings = copy_settings(source, manifest, servers)
     schema = manifest.model_schema.encode()
     write_deployment(
         staged, DeploymentPlan(model_path, addresses, (), settings, encoded_schema=schema)
@@ -89,11 +122,15 @@ def link_successor(staged: Deployment, deployment: Deployment, source: Deploymen
     # The new servers may never run, and their certificates must still be revoked later.
     serials = {f"{read_serial(config.identity_path):x}" for config in configs}
     extend_record(kit, KitRecord(issued_serials=frozenset(serials)))
+    deployment_id = read_deployment_id(configs[0])
     if is_writable(kit):
         link = encode_link(kit.directory, deployment.admin_kit)
-        extend_file(kit.directory, KitRecord(successors=link))
+        extend_file(
+            kit.directory, KitRecord(successors=link, successor_ids=frozenset([deployment_id]))
+        )
     link = encode_link(deployment.admin_kit, kit.directory)
-    extend_file(staged.admin_kit, read_record(kit).merge(KitRecord(predecessors=link)))
+    own_fields = KitRecord(predecessors=link, deployment_id=deployment_id)
+    extend_file(staged.admin_kit, read_record(kit).merge(own_fields))
 
 
 def list_old_urls(source: Deployment, manifest: Manifest) -> frozenset[str]:

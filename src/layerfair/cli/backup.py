@@ -1,5 +1,6 @@
 """`layerfair backup`."""
 
+import shlex
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -15,12 +16,21 @@ from layerfair.cli.status import describe_lost_rounds
 
 if TYPE_CHECKING:
     from layerfair.admin.backup import CopiedSnapshot
+    from layerfair.admin.restore import RestoreResult
     from layerfair.backup.manifest import Manifest
+    from layerfair.cluster.provisioning import Deployment
 
-app = typer.Typer(no_args_is_help=True, help="Create, verify and restore backups.")
+app = typer.Typer(no_args_is_help=True, help="Create, verify, rehearse and restore backups.")
 
 _BACKUP_TIMEOUT_SECONDS = 120.0
 BackupDirectory = Annotated[Path, typer.Argument(metavar="BACKUP_DIRECTORY", file_okay=False)]
+OutputDirectory = Annotated[
+    Path, typer.Option(help="The output directory, for the new deployment.")
+]
+SourceDirectory = Annotated[
+    Path,
+    typer.Option("--from", help="The directory that `layerfair init`, a move or a restore wrote."),
+]
 
 
 @contextmanager
@@ -53,13 +63,29 @@ def report_losses(copied: "CopiedSnapshot") -> None:
 
 @app.command("create")
 def create_backup(
-    directory: BackupDirectory, kit: KitDirectory = None, timeout: Timeout = _BACKUP_TIMEOUT_SECONDS
+    directory: BackupDirectory,
+    kit: KitDirectory = None,
+    timeout: Timeout = _BACKUP_TIMEOUT_SECONDS,
+    sealed_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--sealed",
+            help="Instead of --kit: the directory of a permanently sealed deployment, whose "
+            "servers accept no kit.",
+        ),
+    ] = None,
 ) -> None:
     """Back up a running deployment. If it is interrupted, the same command resumes."""
     from layerfair.admin import backup
+    from layerfair.cluster.provisioning import Deployment
 
-    with connect(kit, timeout) as session, show_progress("Copying") as on_progress:
-        copied = backup.create_backup(session, directory, on_progress)
+    if sealed_directory:
+        with show_progress("Copying") as on_progress:
+            deployment = Deployment(sealed_directory)
+            copied = backup.create_sealed_backup(deployment, directory, timeout, on_progress)
+    else:
+        with connect(kit, timeout) as session, show_progress("Copying") as on_progress:
+            copied = backup.create_backup(session, directory, on_progress)
     typer.echo(
         f"Backed up {_describe_backup(copied.manifest)}.\n"
         f"{directory} holds members' individual updates: keep it secret. "
@@ -78,26 +104,90 @@ def verify_backup(directory: BackupDirectory) -> None:
     typer.echo(f"The backup is intact: {_describe_backup(manifest)}.")
 
 
+def _print_start_steps(deployment: "Deployment") -> None:
+    typer.echo("Copy each directory to its host, and run `layerfair server DIRECTORY` there:")
+    for config in deployment.load_server_configs():
+        typer.echo(f"  {config.directory}  ->  {config.address.url}")
+    typer.echo(
+        "Then activate them, after which the first one loads the backup:\n"
+        f"  layerfair cluster activate --directory {shlex.quote(str(deployment.directory))}"
+    )
+
+
+def _print_access(result: "RestoreResult") -> None:
+    deployment, access = result.deployment, result.access
+    if holders := access.removed_holders:
+        typer.echo(f"Recorded revocations and rotations end the access of {', '.join(holders)}.")
+    if access.is_final:
+        typer.echo(
+            "The members and credentials are those that the old servers had last. "
+            f"{deployment.admin_kit} has the credential named {access.kit_credential_name}."
+        )
+        return
+    typer.echo(
+        "The old servers' final access list is not available, so revocations may be missing.\n"
+        f"Every named credential is replaced: use {deployment.admin_kit} from now on."
+    )
+    if names := sorted(access.secrets.keys() - {access.kit_credential_name}):
+        typer.echo(f"The new kits of {', '.join(names)} are in {deployment.credentials_directory}.")
+    kit = shlex.quote(str(deployment.admin_kit))
+    typer.echo(
+        "Members get 503 until you have repeated any missing revocation or rotation, and "
+        f"confirmed the list:\n  layerfair member list --kit {kit}\n"
+        f"  layerfair member confirm --kit {kit}"
+    )
+
+
+@app.command("rehearse")
+def rehearse_restore(
+    backup_directory: BackupDirectory,
+    directory: OutputDirectory,
+    servers: options.Servers,
+    source_directory: SourceDirectory = Path("deployment"),
+) -> None:
+    """Test a backup on separate servers, with their own authority and kits.
+
+    It changes neither the running deployment nor its directory.
+    """
+    from layerfair.admin import backup, rehearsal
+    from layerfair.cluster.provisioning import Deployment
+
+    addresses, source = options.parse_servers(servers or []), Deployment(source_directory)
+    with show_progress("Verifying") as on_progress:
+        verified = backup.verify_backup(backup_directory, on_progress)
+    deployment = rehearsal.provision_rehearsal(directory, verified, source, addresses)
+    typer.echo(
+        f"Prepared a rehearsal of the backup of {_describe_backup(verified.manifest)}.\n"
+        f"It accepts only the kits in {deployment.directory}."
+    )
+    _print_start_steps(deployment)
+
+
 @app.command("restore")
 def restore_backup(
     backup_directory: BackupDirectory,
-    directory: Annotated[Path, typer.Option(help="The output directory, for the new deployment.")],
-    source_directory: Annotated[
-        Path, typer.Option("--from", help="The directory that `layerfair init` wrote.")
-    ] = Path("deployment"),
+    directory: OutputDirectory,
+    source_directory: SourceDirectory = Path("deployment"),
     servers: options.Servers = None,
     last_version: Annotated[
         int | None,
         typer.Option(
-            max=10**10,  # Release numbers are ten times higher, and have up to 12 digits.
-            help="The highest version that members may hold. Numbering continues above it.",
-            show_default="estimated from the backup's age",
+            min=0,
+            help="The highest version that members may hold. Numbering continues above it. "
+            "Needed only if a clock is or was wrong.",
         ),
     ] = None,
+    seals_running: Annotated[
+        bool,
+        typer.Option(
+            "--seal-running",
+            help="Permanently seal old servers that still run, and take their final access list.",
+        ),
+    ] = False,
 ) -> None:
-    """Provision a new deployment that starts from a backup. Members' credentials stay valid.
+    """Replace a deployment by one that starts from a backup. Members' credentials stay valid.
 
-    Without --server, it has the same servers as before.
+    Without --server, it has the same servers as before. To test a backup, use `backup rehearse`.
     """
     from layerfair.admin import backup, restore
     from layerfair.cluster.provisioning import Deployment
@@ -105,26 +195,17 @@ def restore_backup(
     addresses = options.parse_servers(servers or [])
     with show_progress("Verifying") as on_progress:
         verified = backup.verify_backup(backup_directory, on_progress)
-    restore.check_source(source := Deployment(source_directory), verified)
-    plan = restore.refresh_access_list(restore.RestorePlan(source, addresses, last_version))
+    plan = restore.RestorePlan(Deployment(source_directory), addresses, last_version, seals_running)
     result = restore.provision_restore(directory, verified, plan)
     typer.echo(
         f"The backup of {_describe_backup(verified.manifest)}, continues as version "
-        f"{result.first_version}.\nStop every old server for good. Then copy each directory to its "
-        "host and run `layerfair server DIRECTORY` there. The first one loads the backup."
+        f"{result.first_version}."
     )
-    for config in result.deployment.load_server_configs():
-        typer.echo(f"  {config.directory}  ->  {config.address.url}")
-    if result.access.is_later_than_backup:
-        typer.echo("Credentials that were added, rotated or revoked after the backup stay so.")
-    if holders := result.access.removed_holders:
-        typer.echo(f"Recorded revocations and rotations end the access of {', '.join(holders)}.")
-    if name := result.access.new_credential_name:
-        typer.echo(
-            f"The credential in {plan.source.admin_kit} is not the backup's, and is refused. "
-            f"{result.deployment.admin_kit} has a new one, named {name}; "
-            "`layerfair credential list` shows the others that are valid."
-        )
+    if result.sealed_urls:
+        typer.echo(f"These old servers are permanently sealed: {', '.join(result.sealed_urls)}.")
+    typer.echo("Stop every old server. The new servers seal any that they find running.")
+    _print_start_steps(result.deployment)
+    _print_access(result)
     if result.has_new_addresses:
         typer.echo(
             "Every address is new, so each member needs its updated kit.json from\n"

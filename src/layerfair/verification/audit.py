@@ -6,11 +6,12 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from layerfair.verification.history import RELEASE_KINDS, Event
+from layerfair.verification.history import Event, ReleaseKind
 from layerfair.verification.http_session import HttpSession
 from layerfair.verification.member import WorkloadMember, is_retryable
 
 _POLL_INTERVAL_SECONDS = 0.1
+_RELEASE_NUMBERS_PER_VERSION = 10
 _REVISION_TIMEOUT_SECONDS = 30.0
 
 
@@ -28,26 +29,53 @@ def audit_deployment(
         list(pool.map(read_receipts, members))
     # Late evaluations are added to a report in the background.
     deadline = time.monotonic() + _REVISION_TIMEOUT_SECONDS
-    for round_number in range(1, last_round_number + 1):
+    restores = repeat_request(session.get_status, timeout).response.get("restores", ())
+    restore_versions, round_numbers = [version for version, _ in restores], [0]
+
+    def read_report(round_number: int) -> bool:
+        round_numbers.append(round_number)
         expected = [m.session.member_id for m in members if round_number in m.evaluated_versions]
         while True:
             report = repeat_request(partial(session.get_report, round_number), timeout).response
             entries = [report.get("members", {}).get(member_id, {}) for member_id in expected]
             if all("sample_count" in entry for entry in entries) or time.monotonic() > deadline:
-                break
+                return "round_number" in report
             time.sleep(_POLL_INTERVAL_SECONDS)
+
+    _read_each_number(read_report, last_round_number, restore_versions)
     for server_url in session.server_urls:
         session.fetch_model(server_url=server_url)
         session.fetch_release(server_url)
-    _read_release_reports(session, timeout)
+    _read_release_reports(session, timeout, round_numbers, restore_versions)
 
 
-def _read_release_reports(session: HttpSession, timeout: float) -> None:
+def _read_each_number(
+    read_report: Callable[[int], bool], last_number: int, restore_numbers: Sequence[int]
+) -> None:
+    """Read the reports up to `last_number`. After a missing one, continue at the next restore."""
+    number = 1
+    while number <= last_number:
+        later_numbers = [] if read_report(number) else [n for n in restore_numbers if n > number]
+        number = min(later_numbers, default=number + 1)
+
+
+def _read_release_reports(
+    session: HttpSession, timeout: float, round_numbers: list[int], restore_versions: list[int]
+) -> None:
     """Read every report. Candidates come first, so that each winner's release is read."""
-    for kind in reversed(RELEASE_KINDS):
-        latest = repeat_request(partial(session.get_release_report, kind, None), timeout)
-        for number in range(1, latest.response.get("number", 0)):
-            repeat_request(partial(session.get_release_report, kind, number), timeout)
+
+    def read_report(kind: ReleaseKind, number: int | None) -> Event:
+        return repeat_request(partial(session.get_release_report, kind, number), timeout)
+
+    latest_number = read_report("candidate", None).response.get("number", 0)
+    for round_number in round_numbers:  # Each version allows one more candidate number.
+        if round_number + 1 < latest_number:
+            read_report("candidate", round_number + 1)
+    _read_each_number(
+        lambda number: read_report("release", number).status == 200,
+        read_report("release", None).response.get("number", 0) - 1,
+        [_RELEASE_NUMBERS_PER_VERSION * version + 1 for version in restore_versions],
+    )
 
 
 def repeat_request(send_request: Callable[[], Event], timeout: float) -> Event:

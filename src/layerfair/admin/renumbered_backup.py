@@ -1,0 +1,98 @@
+"""Write the copy of a backup that the first server of a restore or a rehearsal loads."""
+
+import time
+import uuid
+from collections.abc import Mapping
+from dataclasses import replace
+
+from layerfair._support.files import replace_file
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.admin_actions.audit import Change, Origin, add_audit_entry
+from layerfair.backup.access_list import AccessList, get_access_list
+from layerfair.backup.manifest import Backup, complete_backup, compute_file_digest, get_object_name
+from layerfair.backup.renumbering import Renumbering, renumber_rounds
+from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
+from layerfair.backup.version_scores import collect_version_scores
+from layerfair.cluster.provisioning import Deployment, link_file
+from layerfair.config import RoundSettings
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.records import Checkpoint, Published, Update, find_record, get_record
+from layerfair.rounds.releases.records import get_releases
+from layerfair.storage.layout import ObjectReference
+
+_REPLACED_PREFIXES = (keys.CREDENTIALS, keys.SEAL_ORDER, keys.SUSPENSION)
+
+
+def _apply_access_list(
+    snapshot: Snapshot, values: dict[str, bytes], access_list: AccessList
+) -> dict[str, bytes]:
+    """Return the renumbered `values` of `snapshot` with `access_list` in force.
+
+    Members that were revoked after the backup lose their pending updates and their history, also
+    if they were enrolled again.
+    """
+    enrollments = {(m.member_id, m.enrolled_at) for m in access_list.members if not m.revoked_at}
+    revoked_ids = {
+        member.member_id
+        for member in get_access_list(snapshot).members
+        if not member.revoked_at and (member.member_id, member.enrolled_at) not in enrollments
+    }
+    values = {key: value for key, value in values.items() if not key.startswith(_REPLACED_PREFIXES)}
+    for key, value in values.items():
+        if key.startswith(keys.ADMISSIONS) and keys.parse_last_part(key) in revoked_ids:
+            values[key] = encode_json(replace(decode_json(Update, value), is_revoked=True))
+    if revoked_ids:
+        revoked_ids.update(find_record(snapshot, keys.REVOCATIONS, list[str]) or ())
+        values[keys.REVOCATIONS] = encode_json(sorted(revoked_ids))
+    return values | access_list.encode_records()
+
+
+def _renumber_backup(backup: Backup, snapshot: Snapshot, first_version: int) -> Renumbering:
+    manifest, checkpoint = backup.manifest, Checkpoint()
+    if reference := get_record(snapshot, keys.PUBLISHED, Published).checkpoint:
+        checkpoint = decode_json(Checkpoint, backup.get_verified_path(reference).read_bytes())
+    configured = RoundSettings(**manifest.configured_settings)
+
+    def read_segment(reference: ObjectReference) -> bytes | None:
+        is_stored = reference in manifest.objects
+        return backup.get_verified_path(reference).read_bytes() if is_stored else None
+
+    scores = {
+        version: collect_version_scores(snapshot, read_segment, version)
+        for version in get_releases(snapshot).list_compared_versions()
+    }
+    return renumber_rounds(snapshot, checkpoint, configured, first_version, time.time(), scores)
+
+
+def write_renumbered_backup(
+    staged: Deployment,
+    backup: Backup,
+    first_version: int,
+    access_list: AccessList,
+    added_values: Mapping[str, bytes],
+) -> None:
+    directory = staged.load_server_configs()[0].directory / RESTORE_DIRECTORY_NAME
+    manifest, snapshot = backup.manifest, backup.manifest.build_snapshot()
+    renumbering = _renumber_backup(backup, snapshot, first_version)
+    details = {"version": manifest.published_version, "new_version": first_version}
+    change, origin = Change(Transaction(), details), Origin(uuid.uuid4().hex, None)
+    values = {
+        **_apply_access_list(snapshot, renumbering.values, access_list),
+        **add_audit_entry(snapshot, "backup.restore", change, origin).puts,
+        **added_values,
+    }
+    digests = {}
+    for reference, content in renumbering.new_objects.items():
+        replace_file(directory / (name := get_object_name(reference)), content)
+        digests[name] = compute_file_digest(directory / name)
+    for name in map(get_object_name, manifest.objects):
+        link_file(backup.directory / name, directory / name)
+        digests[name] = backup.digests[name]
+    renumbered = replace(
+        manifest,
+        published_version=first_version,
+        objects=(*manifest.objects, *renumbering.new_objects),
+        entries=tuple((key, value.decode(), 0) for key, value in values.items()),
+    )
+    complete_backup(directory, encode_json(renumbered), digests)

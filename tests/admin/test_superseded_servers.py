@@ -1,0 +1,172 @@
+"""No rehearsal or superseded server acknowledges an update, or accepts a revoked credential."""
+
+import json
+from contextlib import ExitStack
+from dataclasses import replace
+
+from support.backups import rehearse_restore, restore_cluster
+from support.cluster import copy_deployment, restart_server, start_cluster, wait_until
+from support.commands import add_credential, read_json, run_command
+from support.moves import finish_move, prepare_move
+from support.raw_api import RawApi, connect_members
+
+from layerfair._support.serialization import encode_json
+from layerfair.backup.manifest import open_backup
+from layerfair.backup.seal_order import SealOrder
+from layerfair.protocol.kit import load_kit
+from layerfair.tls.certificates import create_authority, load_authority
+from layerfair.tls.signatures import sign_message
+
+
+def get_status_code(cluster, kit_directory, server_index=0):
+    """Present the kit's credential to `cluster`, as a proxy that terminates TLS would."""
+    api = RawApi(cluster.admin_kit, server_index)
+    api.kit = load_kit(kit_directory)
+    return api.request("GET", "/v1/status").status
+
+
+def revoke_through_api(cluster, member_id, credential_name=None):
+    api, body = RawApi(cluster.admin_kit), json.dumps({"member_id": member_id}).encode()
+    assert api.request("POST", "/v1/admin/members/revoke", body).status == 204
+    if credential_name:
+        assert api.request("DELETE", f"/v1/admin/credentials/{credential_name}").status == 204
+
+
+def restore_elsewhere(source, tmp_path, name, *options):
+    paths = (tmp_path / "backup", tmp_path / name)
+    return restore_cluster(source, *paths, *options, server_count=1, restores_access=False)
+
+
+def test_restore_seals_running_servers_and_takes_their_final_access_list(cluster, tmp_path):
+    former, kept = (add_credential(cluster.admin_kit, n, "auditor") for n in ("former", "kept"))
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    revoke_through_api(cluster, "member-001", "former")
+    arguments = (tmp_path / "backup", "--from", cluster.directory, "--directory", tmp_path / "new")
+    assert "--seal-running" in run_command(None, "backup", "restore", *arguments, expected_code=1)
+    sealed_backup = ("backup", "create", tmp_path / "final", "--sealed", cluster.directory)
+    assert "not sealed" in run_command(None, *sealed_backup, expected_code=1)
+    model = (member := connect_members(cluster)[1]).complete_round()
+
+    with restore_elsewhere(cluster, tmp_path, "new", "--seal-running") as restored:
+        kits = (former, *cluster.member_kits.values(), kept, cluster.admin_kit)
+        assert [get_status_code(restored, kit) for kit in kits] == [401, 401, 200, 200, 200, 200]
+    for attempt_index in range(2):
+        responses = [member.put_update("after-restore", model), member.put_evaluation(model)]
+        paths = ("/v1/model", "/v1/status", "/v1/updates/based-on-0", "/v1/release", "/readyz")
+        responses += [member.request("GET", path) for path in paths]
+        responses.append(RawApi(cluster.admin_kit).request("PUT", "/v1/admin/backups/test"))
+        assert [response.status for response in responses] == [503] * 8
+        assert all(restored.servers[0].url in response.json["detail"] for response in responses)
+        cluster.servers[0].kill()
+        cluster.servers[0].start()
+        run_command(None, *sealed_backup)
+        assert open_backup(tmp_path / "final").manifest.published_version == model.version
+        (tmp_path / "final").rename(tmp_path / f"final-{attempt_index}")
+
+
+def test_lost_site_is_sealed_when_it_returns_even_after_a_move(tmp_path):
+    with start_cluster(tmp_path / "source", server_count=3) as source, ExitStack() as stack:
+        kit = source.member_kits["member-001"]
+        model = RawApi(kit).fetch_model()
+        run_command(source.admin_kit, "backup", "create", tmp_path / "backup")
+        for server in source.servers:
+            server.kill()
+        restored = stack.enter_context(restore_elsewhere(source, tmp_path, "new"))
+        finish_move(moved := prepare_move(stack, restored, tmp_path / "moved", 1))
+        restored.servers[0].stop()
+        for server in source.servers[1:]:
+            run_command(None, "server", server.config.directory, "--confirm-disk")
+            server.start()
+        wait_until(lambda: "runs, and is sealed" in moved.servers[0].log_path.read_text())
+        for index in (1, 2):
+            member = RawApi(kit, index)
+            wait_until(lambda api=member: b"sealed" in api.request("GET", "/readyz").body)
+            assert member.put_update("after-restore", model).problem == (503, "unavailable")
+        assert get_status_code(moved, kit) == 503  # The move keeps the suspension too.
+        run_command(moved.admin_kit, "member", "confirm")
+        assert get_status_code(moved, kit) == 200
+
+
+def test_restore_without_the_final_access_list_fails_closed(cluster, tmp_path):
+    former = add_credential(cluster.admin_kit, "former", "administrator")
+    revoked, member, _ = connect_members(cluster)
+    run_command(cluster.admin_kit, "cluster", "pause")
+    for api in (revoked, member):
+        assert api.put_update("pending", api.fetch_model()).status == 200
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    revoke_through_api(cluster, "member-001", "former")
+    cluster.close()
+    paths = (tmp_path / "backup", tmp_path / "new")
+    with restore_cluster(cluster, *paths, restores_access=False) as restored:
+        kits = (former, cluster.admin_kit, *cluster.member_kits.values())
+        assert [get_status_code(restored, kit) for kit in kits] == [401, 401, 503, 503, 503]
+        assert get_status_code(restored, restored.directory / "credentials" / "former") == 200
+        run_command(restored.admin_kit, "cluster", "resume")
+        assert "layerfair member confirm" in run_command(restored.admin_kit, "status")
+        status = read_json(restored.admin_kit, "status")
+        assert status["open_round"] == status["published_version"] + 1
+        run_command(restored.admin_kit, "member", "revoke", "member-001")
+        run_command(restored.admin_kit, "member", "confirm")
+        assert [get_status_code(restored, kit) for kit in kits] == [401, 401, 401, 200, 200]
+        member.put_evaluation(model := member.fetch_model(status["published_version"]))
+        report = RawApi(restored.admin_kit).wait_for_report(model.version)
+        assert report["update_count"] == 1
+
+
+def test_list_of_a_deployment_before_an_earlier_restore_is_not_final(cluster, tmp_path):
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.servers[0].stop()
+    with restore_elsewhere(cluster, tmp_path, "first") as first:
+        revoke_through_api(first, "member-001")
+    restart_server(cluster.servers[0])
+    with restore_elsewhere(cluster, tmp_path, "second", "--seal-running") as second:
+        kit = cluster.member_kits["member-001"]
+        assert [get_status_code(target, kit) for target in (cluster, second)] == [503, 503]
+
+
+def test_only_a_signed_order_of_a_later_restore_seals(cluster, tmp_path):
+    def send_order(first_version, authority, **changes):
+        order = SealOrder("other", first_version, (), (), 0)
+        order = replace(order, signature=sign_message(authority, order.encode_message()), **changes)
+        return admin.request("PUT", "/seal", encode_json(order))
+
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    authority = load_authority(cluster.directory / "authority")
+    with restore_elsewhere(cluster, tmp_path, "new", "--seal-running") as restored:
+        version = (admin := RawApi(restored.admin_kit)).get_json("/v1/status")["published_version"]
+        assert admin.request("PUT", "/seal", b"{}").problem == (400, "invalid_request")
+        assert send_order(version + 1, create_authority(tmp_path / "other")).status == 403
+        assert send_order(version + 1, authority, deployment_id="changed").status == 403
+        for first_version in (version - 1, version):
+            assert send_order(first_version, authority).json["access_list"] is None
+        assert admin.request("GET", "/v1/status").status == 200
+        assert send_order(version + 1, authority).json["is_final"]
+        assert admin.request("GET", "/v1/status").status == 503
+
+
+def test_rehearsal_shares_nothing_with_its_source(cluster, tmp_path):
+    def read_source_files():
+        return {path: path.is_file() and path.read_bytes() for path in source.directory.rglob("*")}
+
+    auditor = add_credential(cluster.admin_kit, "auditor", "auditor")
+    model = connect_members(cluster)[0].complete_round()
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.servers[0].stop()  # An outage, during which the rehearsal takes the members' address.
+    source = copy_deployment(cluster, tmp_path / "source")
+    files, port = read_source_files(), cluster.servers[0].config.address.base_port
+    with rehearse_restore(source, tmp_path / "backup", tmp_path / "test", port) as rehearsal:
+        kits = (cluster.admin_kit, auditor, *cluster.member_kits.values())
+        assert {get_status_code(rehearsal, kit) for kit in kits} == {401}
+        assert (rehearsal.admin_kit / "ca.pem").read_bytes() not in files.values()
+        member = connect_members(rehearsal)[0]
+        assert member.fetch_model().digest == model.digest
+        member.wait_for_report(member.complete_round().version)
+        run_command(rehearsal.admin_kit, "member", "revoke", "member-001")
+    assert read_source_files() == files
+
+    (rehearsal.directory / "authority/ca-key.pem").replace(
+        source.authority_directory / "ca-key.pem"
+    )
+    arguments = (tmp_path / "backup", "--from", source.directory, "--directory", tmp_path / "other")
+    arguments += ("--server", f"127.0.0.1:{port}")
+    assert "not the key" in run_command(None, "backup", "rehearse", *arguments, expected_code=1)
