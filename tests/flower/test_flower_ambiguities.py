@@ -99,7 +99,9 @@ def test_copies_of_a_block_are_separate_layers(tmp_path, has_names):
     block = nn.TransformerEncoderLayer(8, 2, 16, batch_first=True)
     state = nn.TransformerEncoder(block, 3).state_dict()
     arrays, names = [tensor.numpy() for tensor in state.values()], list(state) * has_names
-    assert count_layers(tmp_path, arrays, names) == 3 * (6 if has_names else 4)
+    with pytest.raises(InvalidModelError, match="tied_names"):
+        count_layers(tmp_path, arrays, names)
+    assert count_layers(tmp_path, arrays, names, tied_names=[]) == 3 * (6 if has_names else 4)
 
 
 def test_ties_are_found_by_memory_or_declared(tmp_path):
@@ -120,7 +122,7 @@ def test_blocks_that_are_tied_after_all_stay_equal(member_count):
         weight, head = generator.standard_normal((2, 64, 64), np.float32)
         return {"block.0.weight": weight, "block.1.weight": weight.copy(), "head.weight": head}
 
-    aggregator = FairAggregator(create_weights())
+    aggregator = FairAggregator(create_weights(), tied_names=[])
     for _ in range(3):
         updates = [
             MemberUpdate(str(i), create_weights(), 1 + i / 50, 10) for i in range(member_count)

@@ -162,5 +162,6 @@ def test_message_strategy_logs_the_error_of_a_node(monkeypatch, caplog, message_
         return create_valid_reply(grid, message)
 
     monkeypatch.setattr(InProcessGrid, "create_reply", create_reply)
-    list(run_message_strategy(TIED_WEIGHTS, [{0: NoisingClient(), 1: NoisingClient()}]))
+    rounds = [{0: NoisingClient(), 1: NoisingClient()}]
+    list(run_message_strategy(TIED_WEIGHTS, rounds, tied_names=[list(TIED_WEIGHTS)]))
     assert f"client 101 failed in {message_type}: the rows are missing" in caplog.text

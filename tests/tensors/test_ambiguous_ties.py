@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
-from layerfair import FairAggregator
+from layerfair import FairAggregator, MemberUpdate
 from layerfair.errors import InvalidModelError
 from layerfair.tensors.model_file import import_model
 
@@ -23,11 +23,21 @@ def count_layers(weights, **options):
 @pytest.mark.parametrize(
     ("weights", "layers"),
     [
+        (create_weights((1, 2)), None),
+        ({"0.weight": MATRIX, "1.weight": MATRIX.copy()}, None),
+        ({"embedding.weight": MATRIX, "head.weight": MATRIX.copy()}, None),
         (create_weights(), None),
         (create_weights((1, 2)) | {"embedding.weight": MATRIX.copy()}, None),
         (create_weights((1, 2)) | {"head.weight": -MATRIX}, {"last": ["1.*", "head.*"]}),
     ],
-    ids=["zero biases", "an equal tensor outside the copies", "unequal layers"],
+    ids=[
+        "copied blocks",
+        "single tensors",
+        "different modules",
+        "zero biases",
+        "an equal tensor outside the copies",
+        "unequal layers",
+    ],
 )
 def test_an_ambiguous_tie_is_refused(tmp_path, weights, layers):
     with pytest.raises(InvalidModelError, match="could be tied or be separate copies"):
@@ -56,3 +66,9 @@ def test_a_published_file_keeps_the_declaration(tmp_path, tied, layer_count):
 def test_a_saved_aggregator_keeps_the_declaration(tmp_path):
     FairAggregator(create_weights(), tied_names=[]).save(tmp_path / "state")
     assert len(FairAggregator.load(tmp_path / "state").schema.layers) == 2
+
+
+def test_equal_copies_in_one_layer_train_separately_after_loading(tmp_path):
+    FairAggregator(create_weights(), layers={"both": ["*"]}, tied_names=[]).save(tmp_path / "state")
+    update = MemberUpdate("m", create_weights() | {"1.weight": -MATRIX}, 0.5, 100)
+    assert not FairAggregator.load(tmp_path / "state").aggregate([update]).rejections

@@ -262,7 +262,9 @@ class WrappedClassifier(Classifier):
         return super().forward(arguments[0])
 
 
-@pytest.mark.parametrize("labels", [LABELS - 1, 2.0 * LABELS - 1, (LABELS + 1).tolist()])
+@pytest.mark.parametrize(
+    "labels", [LABELS - 1, 2.0 * LABELS - 1, (LABELS + 1).tolist(), 0.1 + 0.8 * LABELS]
+)
 def test_invalid_labels_are_not_replaced_by_a_mask(labels):
     with pytest.raises(ValueError, match=r"items \[1, 2\] could each be the labels"):
         adapter.evaluate_classifier(MaskedClassifier(2), [(FEATURES, torch.ones(256), labels)])
@@ -272,9 +274,12 @@ def test_invalid_labels_are_not_replaced_by_a_mask(labels):
 def test_optional_parameters_do_not_shift_the_labels(model_class):
     logits = (model := model_class(2))(FEATURES).detach()
     check_scores(model, [(FEATURES, torch.ones(256, 8), LABELS)], logits)
-    check_scores(model, [(FEATURES, LABELS, torch.full((256,), 0.5))], logits)
-    with pytest.raises(ValueError, match=r"items \[1, 2\] could each be the labels"):
-        adapter.evaluate_classifier(model, [(FEATURES, LABELS, torch.ones(256))])
+    for labels in (LABELS, LABELS - 1, ONE_HOT, 0 * ONE_HOT):
+        for row_weights in (torch.ones(256), torch.full((256,), 0.5)):
+            with pytest.raises(ValueError, match=r"items \[1, 2\] could each be the labels"):
+                adapter.evaluate_classifier(model, [(FEATURES, labels, row_weights)])
+    with pytest.raises(ValueError, match="pass predict"):
+        adapter.evaluate_classifier(model, [(FEATURES, LABELS, ["row ID"] * 256)])
 
 
 def test_one_hot_labels_are_never_scored_as_rows():

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from support.cluster import wait_until
+from support.commands import run_command
 from support.gradients import create_model
 from support.torch_models import Network, adapter, create_cluster, evaluate, nn, torch, train
 
@@ -75,6 +76,40 @@ def test_a_recorded_delta_without_local_tensors_is_accepted(tmp_path, omitted_pa
 def test_invalid_local_patterns_are_refused(tmp_path, pattern, message):
     with pytest.raises(InvalidModelError, match=message):
         adapter.save_initial_model(Network(), tmp_path / "model", local_tensors=[pattern])
+
+
+def load_first_version(kit_directory, **options):
+    """Return the tensors of a module that holds 7 everywhere, at the start of its training."""
+    for tensor in (model := Network()).state_dict().values():
+        tensor.fill_(7)
+    next(adapter.iterate_rounds(kit_directory, model, evaluate, **options))
+    return model.state_dict()
+
+
+def test_a_new_member_starts_its_trainable_local_tensors_from_the_published_values(tmp_path):
+    options = {"local_tensors": ["head.*", "norm.*", "scale"]}
+    with create_cluster(tmp_path, trained := Network()) as cluster:
+        adapter.run_member(cluster.member_kits["a"], trained, train, evaluate, round_count=1)
+        initial = load_first_version(kit_directory := cluster.member_kits["b"], **options)
+        own = load_first_version(kit_directory, initial_local_tensors="module", **options)
+        with pytest.raises(ValueError, match="initial_local_tensors must be"):
+            load_first_version(kit_directory, initial_local_tensors="own", **options)
+        with pytest.raises(InvalidModelError, match=r"'haed\.\*' matches no tensor"):
+            load_first_version(kit_directory, local_tensors=["haed.*"])
+    expected = trained.state_dict() | {"scale": torch.tensor([7.0])}
+    torch.testing.assert_close(initial, expected, rtol=0, atol=0)
+    assert all((own[name] == 7).all() for name in ("head.weight", "norm.running_mean", "scale"))
+
+
+def test_a_rollback_discards_the_published_values_that_a_new_member_started_from(tmp_path):
+    with create_cluster(tmp_path, Network()) as cluster, Client(cluster.member_kits["a"]) as client:
+        adapter.run_member(cluster.member_kits["a"], Network(), train, evaluate, round_count=1)
+        kit_directory = cluster.member_kits["b"]
+        adapter.run_member(kit_directory, Network(), train, evaluate, round_count=1, **LOCAL)
+        run_command(cluster.admin_kit, "model", "rollback", 0)
+        client.fetch_model(after_version=2, timeout=60)
+        tensors = load_first_version(kit_directory, **LOCAL)
+    assert torch.equal(tensors["head.weight"], Network().head.weight)
 
 
 def test_the_best_version_loads_offline_with_the_local_tensors_of_its_evaluation(tmp_path):

@@ -28,7 +28,9 @@ def test_the_initial_model_marks_tied_frozen_and_buffer_tensors(tmp_path):
     adapter.save_initial_model(nn.DataParallel(Network()), tmp_path / "model")
     with safe_open(tmp_path / "model", "pt") as file:
         assert set(file.keys()) == set(Network().state_dict())
-        metadata = {key: json.loads(value) for key, value in file.metadata().items()}
+        texts = file.metadata()
+        assert texts.pop("format") == "pt"
+        metadata = {key: json.loads(text) for key, text in texts.items()}
     assert metadata["layerfair.tied"] == [["encoder.weight", "decoder.weight"]]
     assert set(metadata["layerfair.buffers"]) == set(dict(Network().named_buffers()))
     assert metadata["layerfair.frozen"] == ["frozen.bias", "frozen.weight"]
@@ -212,6 +214,7 @@ def test_a_compiled_module_joins_a_model_saved_without_duplicate_tied_names(tmp_
 def test_members_may_compile_different_submodules(tmp_path, published_prefix):
     state = Network().state_dict()
     weights = {name.replace("head.", published_prefix): t.numpy() for name, t in state.items()}
+    del weights["decoder.weight"]  # As safetensors.torch.save_model omits a tied name.
     model = Network()
     model.encoder = torch.compile(model.encoder, backend="eager")
     with start_cluster(tmp_path, weights, round_seconds=0.2) as cluster:

@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 from safetensors import safe_open
 from support.gradients import Reference, capture_uploads, create_model
-from support.known_issues import check_promise, mark_known_issue
 from support.members import EVALUATION
 from support.torch_models import (
     FEATURES,
@@ -313,6 +312,7 @@ NOISE_FUNCTIONS = {
     "uniform-mask": lambda x: x * (torch.rand_like(x) + 0.5).floor(),
     "bernoulli-mask": lambda x: x * x.new_empty(x.shape).bernoulli_(0.5),
     "attention": lambda x: nn.functional.scaled_dot_product_attention(x, x, x, dropout_p=0.5),
+    "exponential": lambda x: x + torch.empty_like(x).exponential_(),
     "gaussian": lambda x: x + torch.randn_like(x),
 }
 
@@ -320,17 +320,29 @@ NOISE_FUNCTIONS = {
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize("noise_name", NOISE_FUNCTIONS)
 @pytest.mark.parametrize("name", ["trace", "saved-trace", "fx"])
-def test_a_trace_of_other_training_noise_is_refused(request, name, noise_name):
-    if (name, noise_name) == ("saved-trace", "gaussian"):
-        request.applymarker(mark_known_issue("it looks like a script that samples in both modes"))
-    convert, message = GRAPH_CONVERTERS[name], ""
+def test_a_trace_of_other_training_noise_is_refused(name, noise_name):
+    convert = GRAPH_CONVERTERS[name]
     model = nn.Sequential(NoisyLayer(NOISE_FUNCTIONS[noise_name]), create_model()).eval()
     assert evaluate(convert(model)).loss == pytest.approx(evaluate(model).loss)
-    try:
+    with pytest.raises(InvalidModelError, match=r"call eval\(\) before"):
         evaluate(convert(model.train()))
-    except InvalidModelError as error:
-        message = str(error)
-    check_promise("call eval() before" in message, "the trace was evaluated with noise")
+
+
+class SamplingLayer(nn.Module):
+    def forward(self, features):
+        for _ in range(features.shape[1]):
+            features = features + 1e-6 * torch.randn_like(features)
+        return features
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("convert", [torch.jit.script, GRAPH_CONVERTERS["saved-trace"]])
+def test_a_graph_that_samples_by_design_needs_a_declaration(convert):
+    graph = convert(model := nn.Sequential(SamplingLayer(), create_model()).eval())
+    with pytest.raises(InvalidModelError, match="layerfair_allow_sampling = True"):
+        evaluate(graph)
+    graph.layerfair_allow_sampling = True
+    assert evaluate(graph).loss == pytest.approx(evaluate(model).loss, rel=1e-4)
 
 
 @pytest.mark.filterwarnings("ignore")

@@ -10,7 +10,7 @@ from support.torch_models import adapter, nn, torch
 from layerfair import Client, Evaluation
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
-from layerfair.errors import InvalidModelError
+from layerfair.errors import ConfigurationError, InvalidModelError
 
 LOCAL = {"local_tensors": ["accuracy"]}
 
@@ -363,7 +363,44 @@ def test_a_training_is_kept_if_a_restored_backup_applies_its_update(tmp_path):
         assert train_rounds(kit_directory, [0.75]) == [0.625]
 
 
-def test_without_the_discarded_file_an_undone_rollback_loses_one_training(tmp_path):
+def check_substitution_is_refused(kit_directory):
+    with pytest.raises(ConfigurationError, match="substitute_local_tensors=True"):
+        train_rounds(kit_directory, [0.75])
+    with pytest.raises(ConfigurationError, match="substitute_local_tensors=True"):
+        adapter.load_latest_model(kit_directory, create_model(), **LOCAL)
+
+
+@pytest.mark.parametrize(("cause", "substitute"), [("expired", 0.625), ("damaged", 0.375)])
+def test_a_rollback_substitutes_missing_tensors_only_on_request(
+    tmp_path, monkeypatch, cause, substitute
+):
+    if cause == "expired":
+        monkeypatch.setattr("layerfair.client.version_tensors._MAX_TOTAL_BYTES", 0)
+    with (
+        create_cluster(tmp_path, release_approval="manual") as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.375, 0.5, 0.625, 0.75, 0.875, 0.9375])
+        if cause == "damaged":
+            next(kit_directory.rglob("evaluated-2-*")).write_bytes(b"damaged")
+        roll_back(cluster, client, 2)
+        check_substitution_is_refused(kit_directory)
+        assert train_rounds(kit_directory, [0.75], substitute_local_tensors=True) == [substitute]
+        assert train_rounds(kit_directory, [0.875]) == [0.75]
+
+
+def test_a_rollback_to_the_oldest_kept_tensors_needs_no_substitution(tmp_path, monkeypatch):
+    monkeypatch.setattr("layerfair.client.version_tensors._MAX_TOTAL_BYTES", 0)
+    with (
+        create_cluster(tmp_path, release_approval="manual") as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.375, 0.5, 0.625, 0.75, 0.875])
+        roll_back(cluster, client, 2)
+        assert train_rounds(kit_directory, [0.75]) == [0.5]
+
+
+def test_without_the_discarded_file_an_undone_rollback_needs_a_substitution(tmp_path):
     with (
         create_cluster(tmp_path, release_approval="manual") as cluster,
         Client(kit_directory := cluster.member_kits["a"]) as client,
@@ -373,7 +410,8 @@ def test_without_the_discarded_file_an_undone_rollback_loses_one_training(tmp_pa
         train_rounds(kit_directory, [0.125])
         next(kit_directory.rglob("discarded-*")).unlink()
         roll_back(cluster, client, 3)
-        assert train_rounds(kit_directory, [0.75]) == [0.5]
+        check_substitution_is_refused(kit_directory)
+        assert train_rounds(kit_directory, [0.75], substitute_local_tensors=True) == [0.5]
 
 
 def test_a_training_is_kept_if_a_restored_backup_applies_its_second_update(tmp_path):

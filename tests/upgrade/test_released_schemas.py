@@ -8,11 +8,10 @@ import sys
 import numpy as np
 import pytest
 from support.commands import run_command
-from support.known_issues import check_promise, mark_known_issue
 from support.members import EVALUATION
 from support.released import extract_release
 
-from layerfair import Client, FairAggregator, MemberUpdate
+from layerfair import Client, FairAggregator, InvalidUpdateError, MemberUpdate
 from layerfair._support.serialization import decode_json
 from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.ports import reserve_free_blocks
@@ -111,22 +110,39 @@ def test_splitting_buffers_keeps_the_layout_of_stored_updates(create_cluster):
     (cluster := create_cluster(WEIGHTS | LARGE_BUFFERS)).close()
     stored = decode_json(ModelSchema, cluster.servers[0].config.schema_path.read_bytes())
     schema = split_buffer_layers(stored)
-    assert len(schema.layers) == len(stored.layers) + 3
+    assert len(schema.layers) == len(stored.layers) + 4
     assert list_pieces(schema) == list_pieces(stored)
     assert split_buffer_layers(schema) == schema
 
 
-@mark_known_issue("0.3.0 did not record which equal tensors were declared tied")
+UNTIED_DELTA = DELTA | {"b.weight": 2 * DELTA["b.weight"]}
+
+
 def test_one_member_cannot_untie_weights(load_aggregator):
-    weights = aggregate_deltas(
-        load_aggregator(WEIGHTS), DELTA | {"b.weight": 2 * DELTA["b.weight"]}
-    )
-    check_promise(np.array_equal(*map(weights.get, TIED_NAMES)), "the tied weights differ")
+    weights = aggregate_deltas(load_aggregator(WEIGHTS), UNTIED_DELTA)
+    np.testing.assert_array_equal(*map(weights.get, TIED_NAMES))
+    assert (weights["a.weight"] != MATRIX).all()
 
 
-@mark_known_issue("large buffers of one shape share a layer, on which the stored tiling depends")
+def test_tensors_of_one_layer_that_already_differ_train_separately(load_aggregator):
+    aggregator = load_aggregator(WEIGHTS | {"b.weight": -MATRIX})
+    assert not aggregator.aggregate([MemberUpdate("m", UNTIED_DELTA, 0.5, 100)]).rejections
+
+
+def test_one_member_cannot_untie_the_weights_of_a_deployment(create_cluster, tmp_path):
+    with create_cluster(WEIGHTS) as cluster, Client(cluster.member_kits["member-001"]) as client:
+        with pytest.raises(InvalidUpdateError, match=r"are tied.*separate copies.*replace"):
+            client.submit_delta(client.fetch_model(), UNTIED_DELTA, EVALUATION)
+        assert client.submit_delta(client.fetch_model(), DELTA, EVALUATION).state == "pending"
+        write_model(WEIGHTS, path := tmp_path / "copies.safetensors", {TIED_METADATA_KEY: "[]"})
+        run_command(cluster.admin_kit, "model", "replace", path)
+        model = client.fetch_model(after_version=0, timeout=60)
+        assert client.submit_delta(model, UNTIED_DELTA, EVALUATION).state == "pending"
+
+
 def test_one_member_cannot_change_a_large_constant_buffer(load_aggregator):
     delta = DELTA | LARGE_BUFFERS
     other_delta = delta | {"y.running_var": np.zeros(300_000, np.float32)}
     weights = aggregate_deltas(load_aggregator(WEIGHTS | LARGE_BUFFERS), delta, other_delta)
-    check_promise((weights["y.running_var"] == 1).all(), "the constant buffer changed")
+    assert (weights["y.running_var"] == 1).all()
+    np.testing.assert_allclose(weights["x.running_var"], 2, rtol=1e-6)

@@ -30,6 +30,10 @@ class LocalModel(Protocol):
         """Return the tensors that stay with the member, as they were evaluated."""
         return {}
 
+    def get_initial_local_weights(self) -> Mapping[str, Any]:
+        """Return the loaded version's values for the local tensors that start from those."""
+        return {}
+
     def list_local_names(self) -> list[str]:
         """Return the published names of the tensors that stay with the member."""
         return []

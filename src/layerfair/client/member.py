@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
-from typing import Any, TypedDict, Unpack
+from typing import Any, Literal, TypedDict, Unpack
 
 from layerfair._support.files import delete_file
 from layerfair.client.api import Client
@@ -75,6 +75,10 @@ class MemberOptions(TypedDict, total=False):
     settings: dict[str, Any]
     """Default values. Before each version, the operator's settings are merged into this dict.
     The defaults return when the loop ends."""
+    initial_local_tensors: Literal["published", "module"]
+    """Where trainable local tensors get their values, until they have been saved."""
+    substitute_local_tensors: bool
+    """After a rollback to a version whose local tensors are no longer saved, use the nearest."""
     show_progress: bool
     state_directory: str | PathLike[str] | None
     update_direction: UpdateDirection
@@ -126,7 +130,15 @@ def iterate_versions(
         settings = options.get("settings", {})
         counter = UpdateCounter(client.transport.state_directory, round_count, is_private)
         loop = _MemberLoop(
-            client, local_model, reporter, counter, add_noise, direction, keep_best_of, settings
+            client,
+            local_model,
+            reporter,
+            counter,
+            add_noise,
+            direction,
+            keep_best_of,
+            settings,
+            options.get("substitute_local_tensors", False),
         )
         versions = loop.run(once, options.get("evaluate_candidates", True))
         yield from iterate_exclusively(client.transport.state_directory, versions, once)
@@ -142,6 +154,7 @@ class _MemberLoop:
     update_direction: UpdateDirection
     keep_best_of: int | None
     settings: dict[str, Any]
+    may_substitute_tensors: bool
     default_settings: dict[str, Any] = field(default_factory=dict)
     rejection_counts: Counter[int] = field(default_factory=Counter)
     """By version: the updates that were rejected while their round was open."""
@@ -176,7 +189,7 @@ class _MemberLoop:
             version, metric = base.version, base.primary_metric
             with self._explain_replacement(version):
                 base = self._load_model(base)
-            track_local_tensors(self.client, self.local_model, base)
+            track_local_tensors(self.client, self.local_model, base, self.may_substitute_tensors)
             with request_metric(metric):
                 evaluation = self._evaluate(base)
             if counter.has_pending_update(version):  # Another update would supersede it.

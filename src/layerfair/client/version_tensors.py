@@ -7,8 +7,8 @@ in `discarded-N`, from which a later rollback can recover it.
 
 import logging
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from itertools import count
+from collections.abc import Callable, Iterable, Mapping
+from itertools import accumulate, count
 from pathlib import Path
 from typing import Any
 
@@ -33,13 +33,18 @@ _FORMAT_VERSION = "1"
 _MIN_FILE_COUNT, _MAX_FILE_COUNT, _MAX_TOTAL_BYTES = 3, 500, 1 << 30
 
 
-def track_local_tensors(client: Client, local_model: LocalModel, model: Model) -> None:
+def track_local_tensors(
+    client: Client, local_model: LocalModel, model: Model, may_substitute: bool
+) -> None:
     """Revert the training of discarded rounds, and save the tensors with which `model` is used."""
     if not (current := local_model.get_local_weights()):
         return
     directory, status = client.transport.state_directory, client.get_status()
     record_applied_updates(client, model.version, status)
-    saved = find_undiscarded_tensors(directory, model.version, status)
+    initial = local_model.get_initial_local_weights()
+    saved = find_undiscarded_tensors(
+        directory, model.version, status, initial_weights=initial, may_substitute=may_substitute
+    )
     if saved and (earlier := local_model.select_loadable_weights(saved)):
         path = _save_discarded_tensors(directory, current)
         if not _has_same_values(earlier, current):
@@ -101,13 +106,23 @@ def _save_version_tensors(
         _delete_oldest_files(_list_paths(directory), release.get("version"))
 
 
+def _count_kept_files(sizes: list[int]) -> int:
+    """Return how many files fit the limits. `sizes` starts with the newest."""
+    fitting_count = sum(total <= _MAX_TOTAL_BYTES for total in accumulate(sizes))
+    return max(_MIN_FILE_COUNT, min(_MAX_FILE_COUNT, fitting_count))
+
+
 def _delete_oldest_files(paths: list[Path], released_version: int | None) -> None:
-    total_bytes = 0
-    for index, path in enumerate(reversed(paths)):
-        total_bytes += path.stat().st_size
-        is_excess = index >= _MAX_FILE_COUNT or total_bytes > _MAX_TOTAL_BYTES
-        if is_excess and index >= _MIN_FILE_COUNT and _get_version(path) != released_version:
+    for path in paths[: -_count_kept_files([path.stat().st_size for path in reversed(paths)])]:
+        if _get_version(path) != released_version:
             path.unlink()
+
+
+def _find_first_unexpired_version(paths: list[Path]) -> int:
+    """Return the version from which every file is kept. None has expired while another fits."""
+    sizes = [path.stat().st_size for path in reversed(paths)]
+    kept_count = _count_kept_files([*sizes, sizes[-1]])
+    return _get_version(paths[-kept_count]) if kept_count <= len(paths) else 0
 
 
 def find_version_tensors(
@@ -120,9 +135,19 @@ def find_version_tensors(
 
 
 def find_undiscarded_tensors(
-    directory: Path, version: int, status: Mapping[str, Any], timeout: float = math.inf
+    directory: Path,
+    version: int,
+    status: Mapping[str, Any],
+    timeout: float = math.inf,
+    *,
+    initial_weights: Arrays | None = None,
+    may_substitute: bool = False,
 ) -> Weights | None:
-    """Return the tensors that `version`'s ancestors trained, or None if those are the latest."""
+    """Return the tensors that `version`'s ancestors trained, or None if those are the latest.
+
+    Without such a training, they are the member's first ones, overridden by `initial_weights`.
+    Raises ConfigurationError if their file has expired or is damaged, unless `may_substitute`.
+    """
     with lock_state(directory / VERSION_LOCK_NAME, timeout):
         evaluated = {_get_version(path): path for path in _list_paths(directory)}
         if (last_version := max(evaluated, default=version)) >= version:
@@ -131,28 +156,41 @@ def find_undiscarded_tensors(
         lineage = read_lineage(directory, version, status)
         if last_version not in discarded and lineage.includes_trained_state(last_version):
             return None
+        versions = sorted(evaluated.keys() | discarded.keys(), reverse=True)
+        ancestors = list(filter(lineage.includes_evaluated_state, versions))
 
-        def iterate_paths() -> Iterator[Path | None]:
-            for ancestor in sorted(evaluated.keys() | discarded.keys(), reverse=True):
-                if lineage.includes_trained_state(ancestor):
-                    yield discarded.get(ancestor)
-                    later = min((other for other in evaluated if other > ancestor), default=version)
-                    if read_lineage(directory, later, status).includes_trained_state(ancestor):
-                        yield evaluated.get(later)
-                if lineage.includes_evaluated_state(ancestor):
-                    yield evaluated.get(ancestor)
-            # Without a file of an ancestor, the oldest one has the least discarded training.
-            yield from evaluated.values()
+        def list_exact_paths(ancestor: int) -> list[Path | None]:
+            if not lineage.includes_trained_state(ancestor):
+                return [evaluated.get(ancestor)]
+            later = min((other for other in evaluated if other > ancestor), default=version)
+            is_kept = read_lineage(directory, later, status).includes_trained_state(ancestor)
+            return [discarded.get(ancestor), evaluated.get(later) if is_kept else None]
 
-        return _read_first(filter(None, iterate_paths()))
+        paths = list(evaluated.values())
+        expired = range(max(ancestors, default=-1) + 1, _find_first_unexpired_version(paths))
+        if not any(max(r.start, expired.start) < min(r.stop, expired.stop) for r in lineage.ranges):
+            exact = _read_first(list_exact_paths(ancestors[0]) if ancestors else paths[:1])
+            if exact:
+                return exact if ancestors else {**exact, **(initial_weights or {})}
+        if not may_substitute:
+            raise ConfigurationError(
+                f"version {version} discards the rounds that last trained the local tensors, and "
+                f"their earlier values in {directory} have expired or are damaged. Restore that "
+                "directory from a backup made before those rounds, or run the member loop with "
+                "substitute_local_tensors=True, which uses the nearest saved values"
+            )
+        logger.warning("version %d gets the nearest local tensors that are still saved", version)
+        earlier = [path for a in ancestors for path in (*list_exact_paths(a), evaluated.get(a))]
+        # Without a file of an ancestor, the oldest one has the least discarded training.
+        return _read_first([*earlier, *paths])
 
 
 def _has_same_values(first: Arrays, second: Arrays) -> bool:
     return all(np.array_equal(array, second[name]) for name, array in first.items())
 
 
-def _read_first(paths: Iterable[Path]) -> Weights | None:
-    for path in paths:
+def _read_first(paths: Iterable[Path | None]) -> Weights | None:
+    for path in filter(None, paths):
         try:
             return {n: a.copy() for n, a in read_saved_weights(path, _FORMAT_VERSION)[0].items()}
         except ConfigurationError as error:

@@ -53,6 +53,7 @@ from layerfair.protocol.primary_metric import (
     resolve_metric_name,
 )
 from layerfair.tensors import Weights, apply_step, build_schema
+from layerfair.tensors.assumed_ties import assume_ties
 from layerfair.tensors.deltas import check_delta_values, check_tied_changes
 from layerfair.tensors.dither import compute_dither
 from layerfair.tensors.schema_migration import split_buffer_layers
@@ -292,7 +293,9 @@ class FairAggregator:
             pinned_versions=header.pinned_versions,
             thread_count=thread_count,
         )
-        aggregator.schema, aggregator.state = split_buffer_layers(header.schema), header.state
+        read_tensor = versions[header.state.version].__getitem__
+        aggregator.schema = assume_ties(split_buffer_layers(header.schema), read_tensor)
+        aggregator.state = header.state
         aggregator._versions = versions
         record = header.releases or aggregator.releases.record
         aggregator.releases = ReleaseTracker(aggregator.schema, record, arrays, names)

@@ -7,6 +7,7 @@ from layerfair.archive.lookup import RoundLookup
 from layerfair.archive.release_lookup import ReleaseLookup
 from layerfair.metadata import MetadataStore
 from layerfair.rounds.schemas import find_schema_version, read_schema
+from layerfair.server.assumed_ties import AdmissionSchema
 from layerfair.server.node import Node
 from layerfair.tensors import ModelSchema
 
@@ -21,6 +22,7 @@ class ModelContext:
     """For the model's rounds, settings, versions and releases. Other keys use `node.metadata`."""
     lookup: RoundLookup
     releases: ReleaseLookup
+    admission_schema: AdmissionSchema
 
     async def read_schema(self, version: int) -> ModelSchema:
         """Return the schema of any published version."""
@@ -40,4 +42,5 @@ def open_model_context(node: Node, schema: ModelSchema, schema_version: int) -> 
         metadata=node.metadata,
         lookup=lookup,
         releases=ReleaseLookup(node.metadata, node.network, lookup),
+        admission_schema=AdmissionSchema(node, node.metadata, schema, schema_version),
     )

@@ -11,7 +11,19 @@ from layerfair._support.text import format_count
 from layerfair.errors import InvalidUpdateError
 from layerfair.protocol.encodings import MAX_DELTA_MAGNITUDE
 from layerfair.tensors.dither import DITHERED_CODES, round_with_dither
-from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES, ModelSchema, TensorSpec
+from layerfair.tensors.schema import (
+    ASSUMED_TIES_KEY,
+    CODE_BY_DTYPE,
+    FLOAT_CODES,
+    ModelSchema,
+    TensorSpec,
+)
+
+_ASSUMED_TIE_HINT = (
+    ". They count as tied because they are equal, and the model declares no ties. If they are "
+    "separate copies, the operator must replace the model with one that declares its ties, as "
+    "layerfair.torch.save_initial_model and tied_names do"
+)
 
 
 class DivergedUpdateError(InvalidUpdateError):
@@ -68,9 +80,10 @@ def check_tied_changes(schema: ModelSchema, are_equal: Callable[[str, str], bool
     """Raise InvalidUpdateError unless `are_equal` holds for the names of each tied pair."""
     for first, second in schema.tied_pairs:
         if not are_equal(first, second):
+            hint = _ASSUMED_TIE_HINT if ASSUMED_TIES_KEY in schema.header_metadata else ""
             raise InvalidUpdateError(
                 f"tensors {first!r} and {second!r} are tied in this model, but the update changes "
-                "them differently; make them one parameter in the member's model"
+                f"them differently; make them one parameter in the member's model{hint}"
             )
 
 

@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 from fnmatch import fnmatchcase
@@ -38,10 +38,9 @@ def build_schema(
 ) -> ModelSchema:
     """Group tensors by module, except those matched by a glob pattern in `layers` or `buffers`.
 
-    Each group in `tied_names` shares a layer, so that equal tensors stay equal. By default,
-    tensors with identical, non-constant contents share one, unless they are in equal blocks.
-    Updates may separate those. Tensors that could be either share a layer, or raise
-    InvalidModelError with `refuse_ambiguous_ties`.
+    Each group in `tied_names` shares a layer, so that equal tensors stay equal. Without
+    `tied_names`, arrays that share memory share one, and updates may separate them. Other equal,
+    non-constant tensors share a layer too, or raise InvalidModelError with `refuse_ambiguous_ties`.
 
     Buffers are bounded by layer, so each has its own, except that a module's statistics share one.
 
@@ -108,7 +107,9 @@ def build_schema(
         # A symmetric matrix may be tied to its transpose.
         if not find_tie_conflict(schema, weights, group) and not _is_symmetric(weights[group[0]])
     ]
-    metadata = {TIED_METADATA_KEY: json.dumps(groups)} if groups else {}
+    # An empty list prevents `assume_ties` from tying equal copies.
+    is_listed = groups or list_possible_ties(schema)
+    metadata = {TIED_METADATA_KEY: json.dumps(groups)} if is_listed else {}
     return replace(schema, header_metadata=metadata)
 
 
@@ -117,6 +118,18 @@ def list_tied_groups(schema: ModelSchema, tied_names: Sequence[Sequence[str]]) -
     names = {tensor.name for tensor in schema.tensors if not tensor.is_frozen}
     groups = (sorted(names.intersection(group)) for group in tied_names)
     return sorted(group for group in groups if len(group) > 1)
+
+
+def list_possible_ties(schema: ModelSchema, names: Sequence[str] | None = None) -> list[list[str]]:
+    """Return the groups of `names` that have one trainable layer and shape, but several modules.
+
+    The two biases of one recurrent module get equal gradients without being tied.
+    """
+    names_by_key = defaultdict(list)
+    for tensor in schema.tensors if names is None else (schema.tensor_by_name[n] for n in names):
+        if not schema.layers[tensor.layer_index].is_buffer:
+            names_by_key[tensor.layer_index, tensor.shape].append(tensor.name)
+    return [group for group in names_by_key.values() if len(set(map(_get_module_name, group))) > 1]
 
 
 def get_buffer_layer_name(tensor_name: str, is_statistic: bool) -> str:
@@ -197,12 +210,15 @@ def _find_frozen_names(
     return frozen_names
 
 
+def find_matches(names: Collection[str], pattern: str) -> list[str]:
+    return [pattern] if pattern in names else [name for name in names if fnmatchcase(name, pattern)]
+
+
 def match_names(names: Collection[str], patterns: Sequence[str]) -> set[str]:
     """Return the names that equal or match a glob pattern. Each pattern must match one."""
     matched: set[str] = set()
     for pattern in [patterns] if isinstance(patterns, str) else patterns:
-        matches = [pattern] if pattern in names else [n for n in names if fnmatchcase(n, pattern)]
-        if not matches:
+        if not (matches := find_matches(names, pattern)):
             raise InvalidModelError(f"pattern {pattern!r} matches no tensor of the model")
         matched.update(matches)
     return matched
@@ -217,56 +233,31 @@ def find_shared_arrays(weights: Mapping[str, NDArray[Any]]) -> list[list[str]]:
     return [names for names in names_by_layout.values() if len(names) > 1]
 
 
+def find_equal_names(weights: Mapping[str, NDArray[Any]]) -> list[list[str]]:
+    """Return the groups of bit-identical tensors, except constants such as zero biases."""
+    names_by_content = defaultdict(list)
+    for name, array in weights.items():
+        values = np.ascontiguousarray(array).reshape(-1)
+        if values.size and (values != values[0]).any():
+            digest = xxhash.xxh3_128_digest(values.view(np.uint8).data)
+            names_by_content[array.dtype, array.shape, digest].append(name)
+    return [names for names in names_by_content.values() if len(names) > 1]
+
+
 def _find_tied_names(
     weights: Mapping[str, NDArray[Any]], layer_by_tensor: Mapping[str, str], refuse_ambiguous: bool
 ) -> list[list[str]]:
-    """Return the groups of equal tensors, except those of layers that are copies of one block.
-
-    If such layers are tied as a whole, they get equal updates, and so equal steps. Equal constants,
-    such as zero biases, are no evidence of a copy: they also occur next to a tied weight.
-    """
-    names_by_content = defaultdict(list)
-    contents_by_module, contents_by_layer = defaultdict(list), defaultdict(list)
-    varying_counts: Counter[str] = Counter()
-    for name in sorted(weights, key=_get_natural_sort_key):
-        values = np.ascontiguousarray(array := weights[name]).reshape(-1)
-        content = array.dtype, array.shape, xxhash.xxh3_128_digest(values.view(np.uint8).data)
-        entry = re.sub(r"\d+", "", name), content
-        contents_by_module[_get_module_name(name)].append(entry)
-        contents_by_layer[layer_by_tensor[name]].append(entry)
-        if values.size and (values != values[0]).any():
-            names_by_content[content].append(name)
-            varying_counts[layer_by_tensor[name]] += 1
-
-    def has_equal_modules(names: list[str]) -> bool:
-        modules = set(map(_get_module_name, names))
-        return len({tuple(contents_by_module[module]) for module in modules}) < len(modules)
-
-    def has_equal_layers(names: list[str]) -> bool:
-        return len({tuple(contents_by_layer[layer_by_tensor[name]]) for name in names}) == 1
-
-    groups = [n for n in names_by_content.values() if len({layer_by_tensor[m] for m in n}) > 1]
-    copy_counts = {
-        len(names)
-        for names in groups
-        if has_equal_layers(names) and varying_counts[layer_by_tensor[names[0]]] > 1
-    }
-    tied_groups = find_shared_arrays(weights)
-    shared_groups = list(map(set, tied_groups))
-    for names in groups:
-        if has_equal_modules(names) and set(names) not in shared_groups:
-            if all(len(contents_by_layer[layer_by_tensor[name]]) == 1 for name in names) or (
-                has_equal_layers(names) and len(names) in copy_counts
-            ):
-                continue
-            if refuse_ambiguous:
-                raise InvalidModelError(
-                    f"tensors {names} are equal, and could be tied or be separate copies. Save "
-                    "the model with layerfair.torch.save_initial_model, or list the tied groups "
-                    f"([] for none) in tied_names or in the file's {TIED_METADATA_KEY!r} metadata"
-                )
-        tied_groups.append(names)
-    return tied_groups
+    """Return the groups that must share a layer. Values cannot distinguish a tie from a copy."""
+    shared_groups, equal_groups = find_shared_arrays(weights), find_equal_names(weights)
+    for names in equal_groups if refuse_ambiguous else ():
+        if names not in shared_groups and len({layer_by_tensor[name] for name in names}) > 1:
+            raise InvalidModelError(
+                f"tensors {names!s:.300} are equal, and could be tied or be separate copies. Save "
+                "the model with layerfair.torch.save_initial_model, or list the tied groups "
+                "([] for none) in tied_names, which a Flower strategy takes in aggregator_options, "
+                f"or in the file's {TIED_METADATA_KEY!r} metadata"
+            )
+    return shared_groups + equal_groups
 
 
 def _get_natural_sort_key(name: str) -> list[int | str]:

@@ -32,6 +32,8 @@ BUFFERS_METADATA_KEY = "layerfair.buffers"
 LAYERS_METADATA_KEY = "layerfair.layers"
 # Published versions keep this key, which is how members learn the frozen tensors.
 FROZEN_METADATA_KEY = "layerfair.frozen"
+# Transformers 4 refuses a file that has metadata, but not this entry.
+FORMAT_METADATA = {"format": "pt"}
 # The metadata of a schema file, which takes precedence.
 _SCHEMA_FILE_METADATA_KEY = "layerfair.schema_file"
 _MAX_HEADER_BYTES = 100_000_000
@@ -110,12 +112,18 @@ def save_missing_metadata(
     """
     weights, header = map_weights(model_path)
     with suppress(InvalidModelError):  # A diverged version can be exported, but not imported.
-        if is_replaced or _derive_schema(weights, header.metadata) != _derive_schema(
-            weights, metadata
-        ):
+        schema = _derive_schema(weights, metadata)
+        if is_replaced or not _implies_schema(weights, header.metadata, schema):
             return write_schema_file(model_path, digest, metadata)
     get_schema_path(model_path).unlink(missing_ok=True)
     return None
+
+
+def _implies_schema(weights: Weights, metadata: Mapping[str, str], schema: ModelSchema) -> bool:
+    try:
+        return _derive_schema(weights, metadata) == schema
+    except InvalidModelError:  # Equal tensors need a declaration.
+        return False
 
 
 def is_exported(metadata: Mapping[str, str]) -> bool:
@@ -188,7 +196,7 @@ def import_weights(
     frozen: Sequence[str],
 ) -> ModelSchema:
     """Like `import_model`, for the tensors and metadata of a file. Raises ValueError."""
-    schema = _derive_schema(weights, metadata, layers, buffers, frozen, refuse_ambiguous_ties=True)
+    schema = _derive_schema(weights, metadata, layers, buffers, frozen)
     tied_names = _parse_metadata(metadata, TIED_METADATA_KEY, list[list[str]])
     for names in list_tied_groups(schema, tied_names or ()):
         if conflict := find_tie_conflict(schema, weights, names):
@@ -198,13 +206,18 @@ def import_weights(
             )
     if is_exported(metadata):  # Keeping its header keeps its digest.
         described = metadata if LAYERS_METADATA_KEY in metadata else {}
+        if TIED_METADATA_KEY not in metadata and not schema.tied_names:
+            schema = replace(schema, header_metadata={})
     else:
-        is_implied = schema == _derive_schema(weights, get_model_header(schema).metadata)
+        is_implied = _implies_schema(weights, get_model_header(schema).metadata, schema)
         described = {} if is_implied else describe_schema(schema)
     if described:
         header_keys = (LAYERS_METADATA_KEY, BUFFERS_METADATA_KEY)
         listed = {key: described.get(key, "[]") for key in header_keys}
         schema = replace(schema, header_metadata=schema.header_metadata | listed)
+    needs_format = get_model_header(schema).metadata and not is_exported(metadata)
+    if needs_format or FORMAT_METADATA.items() <= metadata.items():
+        schema = replace(schema, header_metadata=schema.header_metadata | FORMAT_METADATA)
     write_model(weights, destination_path, get_model_header(schema).metadata)
     return schema
 
@@ -215,7 +228,6 @@ def _derive_schema(
     layers: Mapping[str, Sequence[str]] | None = None,
     buffers: Sequence[str] = (),
     frozen: Sequence[str] = (),
-    refuse_ambiguous_ties: bool = False,
 ) -> ModelSchema:
     overrides = _parse_metadata(metadata, _SCHEMA_FILE_METADATA_KEY, dict[str, str])
     metadata = {**metadata, **(overrides or {})}
@@ -229,5 +241,5 @@ def _derive_schema(
         [*buffers, *(_parse_metadata(metadata, BUFFERS_METADATA_KEY, list[str]) or ())],
         tied_names,
         [*frozen, *(_parse_metadata(metadata, FROZEN_METADATA_KEY, list[str]) or ())],
-        refuse_ambiguous_ties=refuse_ambiguous_ties,
+        refuse_ambiguous_ties=True,
     )

@@ -19,6 +19,8 @@ _MIN_TILE_COUNT = 16
 _ALIGNMENT_BYTES = 64
 _INT4_BLOCK_BYTES = get_encoded_size(BLOCK_SIZE, "int4")
 _MIN_ALIGNED_SIZE = 8 * _MAX_TILE_BLOCKS * BLOCK_SIZE
+# A buffer layer named "PARENT -> OWN" is tiled as a part of PARENT, from which it was split.
+SUBLAYER_SEPARATOR = " -> "
 
 
 @dataclass(frozen=True)
@@ -71,8 +73,14 @@ class Tiling:
 def find_aligned_names(schema: ModelSchema) -> set[str]:
     """Large tensors that may be tied are cut alike, so that a step holds their pieces once."""
     tensors = [t for t in schema.tensors if t.size >= _MIN_ALIGNED_SIZE and not t.is_frozen]
-    shape_counts = Counter((tensor.layer_index, tensor.shape) for tensor in tensors)
-    return {t.name for t in tensors if shape_counts[t.layer_index, t.shape] > 1}
+    keys = {
+        t.name: (schema.layers[t.layer_index].name.partition(SUBLAYER_SEPARATOR)[0], t.shape)
+        if schema.layers[t.layer_index].is_buffer
+        else (t.layer_index, t.shape)
+        for t in tensors
+    }
+    key_counts = Counter(keys.values())
+    return {name for name, key in keys.items() if key_counts[key] > 1}
 
 
 @lru_cache(maxsize=4)

@@ -28,7 +28,7 @@ class BatchReader:
     def __init__(self, model: nn.Module, predict: Predict | None) -> None:
         self._model, self._predict = model, predict
         self._kind: OutputKind | None = "logits" if predict else None
-        self._label_index: int | None = None
+        self._has_checked_labels = False
         self._class_count = 0
         self._ambiguous_shapes: str | None = None
         self._has_row_labels = False
@@ -103,11 +103,15 @@ class BatchReader:
         signature = _get_signature(module.forward)
         if isinstance(batch, Mapping):
             arguments, keywords, labels = _split_mapping(batch, signature)
+            output = _compute_output(model, arguments, keywords)
         else:
-            index = self._label_index or _find_label_index(model, batch, signature)
-            arguments, keywords, labels = batch[:index], {}, batch[index]
-            self._label_index = index if torch.as_tensor(labels).numel() else None
-        output = _compute_output(model, arguments, keywords)
+            indexes = _list_label_indexes(batch, signature)
+            arguments, keywords, labels = batch[: indexes[-1]], {}, batch[indexes[-1]]
+            if len(indexes) == 1 or self._has_checked_labels:
+                output = _compute_output(model, arguments, keywords)
+            else:
+                output = _compute_unambiguous_output(model, batch, indexes)
+                self._has_checked_labels = output.numel() > 0
         has_both_signs = self._has_negative_output and self._has_positive_output
         if (self._kind == "logits" and has_both_signs) or not output.numel():
             return output, labels
@@ -192,45 +196,47 @@ def _split_mapping(
     return () if keywords else list(inputs.values()), keywords, batch[label_keys[0]]
 
 
-def _find_label_index(model: nn.Module, batch: Any, signature: inspect.FullArgSpec) -> int:
-    """Return the index of the labels. With optional parameters, several items could be."""
+def _list_label_indexes(batch: Any, signature: inspect.FullArgSpec) -> range:
+    """Return the indexes of the items that may follow the arguments of `forward`."""
     if not isinstance(batch, Sequence) or len(batch) < 2:
         raise ValueError(
             f"a batch must be (inputs..., labels) or a mapping, received {batch!r:.80}; "
             f"{_PREDICT_HINT}"
         )
-
-    def has_labels_at(index: int) -> bool:
-        try:
-            output = _compute_output(model, batch[:index], {}).float().cpu()
-            _select_rows(*_flatten_rows(output, torch.as_tensor(batch[index]).cpu().double()))
-        except Exception:  # `forward` may raise anything for the wrong arguments.
-            return False
-        return True
-
     last_index = (len(batch) if signature.varargs else min(len(batch), len(signature.args))) - 1
     first_index = max(1, len(signature.args) - 1 - len(signature.defaults or ()))
-    if first_index >= last_index:
-        return last_index
-    indexes = list(filter(has_labels_at, range(first_index, last_index + 1)))
-    if len(indexes) == 1:  # Labels that are invalid must not make a mask count as the labels.
-        later_indexes = range(indexes[0] + 1, last_index + 1)
-        indexes += [i for i in later_indexes if _resembles_labels(batch[i], batch[indexes[0]])]
-    if len(indexes) > 1:
-        raise ValueError(
-            f"forward has optional parameters, so a batch's items {indexes} could each be the "
-            f"labels; {_PREDICT_HINT}"
-        )
-    return indexes[0] if indexes else last_index
+    return range(min(first_index, last_index), last_index + 1)
 
 
-def _resembles_labels(item: Any, labels: Any) -> bool:
-    """Return whether `item` holds as many integers as `labels` has values."""
+def _compute_unambiguous_output(model: nn.Module, batch: Any, indexes: range) -> torch.Tensor:
+    """Take the last of `indexes` for the labels, and raise if another has the size of labels.
+
+    Values are not compared, because a mask has valid ones, and real labels may have invalid ones.
+    """
+    label_index = indexes[-1]
     try:
-        values = torch.as_tensor(item).cpu().double()
+        output = _compute_output(model, batch[:label_index], {})
+        logits, labels = _flatten_rows(output, torch.as_tensor(batch[label_index]))
+    except Exception as error:  # `forward` may raise anything for the wrong arguments.
+        error.add_note(
+            f"A batch's first {label_index} items were passed to forward, and the next was taken "
+            f"for the labels. If that is wrong, {_PREDICT_HINT}"
+        )
+        raise
+    label_sizes = {len(labels), logits.numel()} - {0}
+    if others := [index for index in indexes[:-1] if _count_values(batch[index]) in label_sizes]:
+        raise ValueError(
+            f"forward has optional parameters, so a batch's items {[*others, label_index]} could "
+            f"each be the labels; {_PREDICT_HINT}"
+        )
+    return output
+
+
+def _count_values(item: Any) -> int:
+    try:
+        return torch.as_tensor(item).numel()
     except (TypeError, ValueError, RuntimeError):
-        return False
-    return values.numel() == torch.as_tensor(labels).numel() and values.equal(values.floor())
+        return 0
 
 
 def _select_rows(output: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:

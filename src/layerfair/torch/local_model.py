@@ -27,6 +27,7 @@ from layerfair.errors import InvalidModelError, InvalidUpdateError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors import Weights, check_delta_layout
 from layerfair.tensors.deltas import DivergedUpdateError
+from layerfair.tensors.grouping import find_matches, match_names
 from layerfair.tensors.model_file import view_weights, write_model
 from layerfair.torch.merged_tensors import find_rounded_names
 from layerfair.torch.modes import (
@@ -60,6 +61,7 @@ _SEPARATED_TEMPLATE = (
     "scores are not those of that file. Ask the operator to replace it with one from "
     "layerfair.torch.save_initial_model, which declares the tie"
 )
+_STATISTIC_SUFFIXES = ("running_mean", "running_var", "num_batches_tracked")
 
 
 class ModuleState:
@@ -69,16 +71,26 @@ class ModuleState:
         self, module: nn.Module, local_tensors: Sequence[str], state_directory: Path
     ) -> None:
         self.module = module
-        self.local_names = match_local_names(get_tensors(module), local_tensors)
+        self._patterns = [local_tensors] if isinstance(local_tensors, str) else list(local_tensors)
+        tensors = get_tensors(module)
+        patterns = [pattern for pattern in self._patterns if find_matches(tensors, pattern)]
+        self.local_names = match_local_names(tensors, patterns)
         self.directory = state_directory
         self._local_path = state_directory / LOCAL_FILE_NAME
         self._staged_path = state_directory / STAGED_FILE_NAME
+
+    def find_unshared_names(self, published: Arrays) -> set[str]:
+        """Return `local_names`, and the matching names that only `published` has."""
+        own_names = get_tensors(self.module).keys() if self._patterns else set[str]()
+        names = match_names({*own_names, *map(normalize_name, published)}, self._patterns)
+        return self.local_names | names.difference(own_names)
 
     def check_shared_layout(self, published: Arrays) -> None:
         """Raise InvalidModelError unless `published` has the module's names and shapes."""
         tensors = {n: t for n, t in get_tensors(self.module).items() if n not in self.local_names}
         shared = {normalize_name(name): array for name, array in published.items()}
-        shared = {name: array for name, array in shared.items() if name not in self.local_names}
+        unshared_names = self.find_unshared_names(published)
+        shared = {name: array for name, array in shared.items() if name not in unshared_names}
         # safetensors.torch.save_model stores one name of each tied group.
         tied_names = {
             name for group in find_tied_names(tensors) if shared.keys() & group for name in group
@@ -92,7 +104,7 @@ class ModuleState:
             raise InvalidModelError(
                 f"the module's state_dict does not match the published model: {error}. Get the "
                 "current model definition from the operator, or list the tensors that are this "
-                "member's own in local_tensors"
+                f"member's own in local_tensors. {_describe_checkpoint_fixes(shared, shapes)}"
             ) from None
 
     def load_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:
@@ -102,7 +114,8 @@ class ModuleState:
         """
         self.check_shared_layout(published)
         shared = {normalize_name(name): array for name, array in published.items()}
-        load_arrays(self.module, {n: a for n, a in shared.items() if n not in self.local_names})
+        unshared_names = self.find_unshared_names(published)
+        load_arrays(self.module, {n: a for n, a in shared.items() if n not in unshared_names})
         tied_names = set(chain.from_iterable(find_tied_names(get_tensors(self.module))))
         return {
             name: array.copy()
@@ -151,12 +164,12 @@ class ModuleState:
 
     def get_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:
         """Return the module's values of `published`. A local tensor keeps its published value."""
-        tensors = get_tensors(self.module)
-        if names := set(map(normalize_name, published)) - tensors.keys() - self.local_names:
+        tensors, unshared_names = get_tensors(self.module), self.find_unshared_names(published)
+        if names := set(map(normalize_name, published)) - tensors.keys() - unshared_names:
             raise InvalidUpdateError(f"training removed tensor {min(names)!r}")
         return {
             name: array
-            if normalize_name(name) in self.local_names
+            if normalize_name(name) in unshared_names
             else convert_to_array(name, tensors[normalize_name(name)])
             for name, array in published.items()
         }
@@ -165,6 +178,18 @@ class ModuleState:
         with use_training_mode(self.module) if self.local_names else nullcontext():
             tensors = get_tensors(self.module)
             return {name: convert_to_array(name, tensors[name]).copy() for name in self.local_names}
+
+    def select_initial_weights(self, published: Arrays) -> Weights:
+        """Return the published values that fit the local parameters and BatchNorm statistics.
+
+        Frozen parameters and other buffers are omitted, because no training would recover the
+        values that the member's program gave them, such as its own feature scaling.
+        """
+        tensors = {n: t for n, t in get_tensors(self.module).items() if n in self.local_names}
+        names = {n for n, p in find_parameters(self.module, tensors).items() if p.requires_grad}
+        names.update(name for name in tensors if name.endswith(_STATISTIC_SUFFIXES))
+        arrays = {normalize_name(name): array for name, array in published.items()}
+        return {n: a for n, a in arrays.items() if n in names and a.shape == tensors[n].shape}
 
     def stage_local_weights(self) -> None:
         if self.local_names:
@@ -219,9 +244,21 @@ class ModuleState:
         except (OSError, ValueError, RuntimeError) as error:
             raise InvalidModelError(
                 f"cannot load the local tensors from {self._local_path}: {error}. "
-                "Restore the file from a backup, or delete it to start from the module's own values"
+                "Restore the file from a backup, or delete it to start as a new member does"
             ) from error
         return self.local_names - saved.keys()
+
+
+def _describe_checkpoint_fixes(published: Arrays, shapes: Mapping[str, tuple[int, ...]]) -> str:
+    """A library's checkpoint may have obsolete tensors, or other names than its current module."""
+    fix = (
+        "If the model is a library's checkpoint, the operator can load it into this module, and "
+        "publish the file of layerfair.torch.save_initial_model instead"
+    )
+    if any(n not in published or published[n].shape != shape for n, shape in shapes.items()):
+        return fix
+    unused_names = sorted(published.keys() - shapes.keys())
+    return f"{fix}; or, if the other tensors are obsolete, pass local_tensors={unused_names}"
 
 
 class TorchModel:
@@ -234,14 +271,19 @@ class TorchModel:
         self._builder = UpdateBuilder()
         self._recorder: GradientRecorder | None = None
         self._is_cancelled = self._has_private_step = False
-        self.is_sender = True
+        self.is_sender = self.starts_from_published = True
         self.on_unsaved_tensors: Callable[[set[str]], None] = lambda names: None
 
     def load_weights(self, model: Model) -> Model:
         with use_training_mode(self.state.module):
-            if not self._published_weights and (names := self.state.restore_local_weights()):
-                self.on_unsaved_tensors(names)
+            unsaved_names = set() if self._published_weights else self.state.restore_local_weights()
             self._published_weights = self.state.load_shared_weights(model.published_weights)
+            if unsaved_names:
+                self.on_unsaved_tensors(unsaved_names)
+                initial = self.get_initial_local_weights()
+                self.state.load_local_weights(
+                    {n: initial[n] for n in initial if n in unsaved_names}
+                )
             self._local_weights = self.state.get_local_weights()
         for name, array in self._published_weights.items():
             published = model.published_weights[name]
@@ -303,8 +345,13 @@ class TorchModel:
     def get_local_weights(self) -> Weights:
         return self._local_weights
 
+    def get_initial_local_weights(self) -> Weights:
+        published = self._published_weights if self.starts_from_published else {}
+        return self.state.select_initial_weights(published)
+
     def list_local_names(self) -> list[str]:
-        return [n for n in self._published_weights if normalize_name(n) in self.state.local_names]
+        unshared_names = self.state.find_unshared_names(self._published_weights)
+        return [name for name in self._published_weights if normalize_name(name) in unshared_names]
 
     def select_loadable_weights(self, local_weights: Arrays) -> Arrays:
         return self.state.select_loadable_weights(local_weights)

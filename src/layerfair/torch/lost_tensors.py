@@ -27,7 +27,7 @@ def warn_of_lost_tensors(
                 return
         logger.warning(
             "this member may have trained before, but its local tensors %.300s are not saved in "
-            "%s, so they start from the module's current values. If those are untrained, stop, "
+            "%s, so they start again as a new member's do. To keep their training, stop, "
             "and restore local.safetensors there from a backup or pass the earlier "
             "state_directory; otherwise accuracy is low until they are trained again",
             sorted(unsaved_names),

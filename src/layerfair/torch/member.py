@@ -116,6 +116,11 @@ def _generate_rounds(
     options: MemberOptions,
     has_new_iteration: Event,
 ) -> Generator[int, None, None]:
+    initial_source = options.get("initial_local_tensors", "published")
+    if initial_source not in ("published", "module"):
+        raise ValueError(
+            f'initial_local_tensors must be "published" or "module", received {initial_source!r}'
+        )
     state_directory = find_state_directory(kit_directory, options.get("state_directory"))
     state = ModuleState(model, local_tensors, state_directory)
     run_loop = partial(iterate_versions, kit_directory, **options)
@@ -126,6 +131,7 @@ def _generate_rounds(
     else:
         local_model = TorchModel(state, partial(evaluate, model))
         versions = run_loop(local_model)
+    local_model.starts_from_published = initial_source == "published"
     local_model.on_unsaved_tensors = partial(
         warn_of_lost_tensors, kit_directory, options.get("state_directory")
     )

@@ -20,6 +20,7 @@ from layerfair.errors import InvalidModelError
 from layerfair.tensors.grouping import match_names
 from layerfair.tensors.model_file import (
     BUFFERS_METADATA_KEY,
+    FORMAT_METADATA,
     FROZEN_METADATA_KEY,
     TIED_METADATA_KEY,
     write_model,
@@ -78,7 +79,7 @@ def _write_initial_model(
     for names in tied_names:
         if frozen_names.isdisjoint(names):
             _check_same_order(tensors, names)
-    metadata = {
+    metadata = FORMAT_METADATA | {
         TIED_METADATA_KEY: json.dumps(tied_names),
         BUFFERS_METADATA_KEY: json.dumps(sorted(buffer_names)),
         FROZEN_METADATA_KEY: json.dumps(sorted(frozen_names)),

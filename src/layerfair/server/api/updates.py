@@ -84,6 +84,8 @@ async def put_update(request: web.Request) -> web.Response:
     schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
     if not context.schema_version == schema_version <= submission.base.version:
         context = replace(context, schema=await context.read_schema(submission.base.version))
+    elif outcome is None:
+        context = replace(context, schema=await context.admission_schema.read_schema())
     if (size := extent.total_size) > (limit := get_max_file_size(context.schema)):
         raise RequestError("body_too_large", f"the update has {size} bytes; the limit is {limit}")
     if outcome is None:
