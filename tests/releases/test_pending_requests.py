@@ -160,6 +160,24 @@ def test_restore_that_manual_approval_dropped_is_requested_again(tmp_path):
         assert driver.admin.get_json(f"/v1/reports/{version}")["restored_release"] == 1
 
 
+def test_training_never_returns_to_the_release_of_an_aborted_round(driver, cluster):
+    kit, base = cluster.admin_kit, driver.complete_round()
+    run_command(kit, "cluster", "set", "release_approval=manual", "evaluation_timeout=1")
+    assert driver.member.put_update("unscored", base, driver.create_delta(base)).status == 200
+    aborted = driver.member.fetch_model(base.version)
+    run_command(kit, "model", "release", aborted.version)
+    run_command(kit, "model", "rollback", base.version)
+    driver.member.fetch_model(aborted.version)
+    run_command(kit, "cluster", "set", "release_approval=automatic")
+    for _ in range(3):
+        # After a rollback, a candidate can be an earlier version, which the driver cannot schedule.
+        wait_until(lambda: driver.complete_round() and find_notice(driver.member))
+        assert driver.decide_candidate(0.3, 0.9)["outcome"] == "lost"
+    driver.complete_round()
+    assert driver.get_status()["current"]["digest"] == aborted.digest
+    assert aborted.digest not in {model.digest for model in driver.versions.values()}
+
+
 def test_winner_of_a_replaced_model_cannot_be_approved(driver, cluster, tmp_path):
     run_command(cluster.admin_kit, "cluster", "set", "release_approval=manual")
     driver.decide_candidate()
