@@ -1,14 +1,14 @@
 """The best version is listed and can be exported."""
 
 import hashlib
+from dataclasses import replace
 
 import pytest
 from support.alliance import commit_next_version, create_alliance, create_evaluation
 from support.cluster import wait_until
 from support.commands import read_json, run_command
-from support.known_issues import check_promise, mark_known_issue
 
-from layerfair.rounds.ranking import find_best_version
+from layerfair.rounds.ranking import find_best_version, has_better_scores
 from layerfair.rounds.records import (
     Commitment,
     CommittedRound,
@@ -16,7 +16,7 @@ from layerfair.rounds.records import (
     RoundRecord,
     StoredEvaluation,
 )
-from layerfair.rounds.reports import summarize_round
+from layerfair.rounds.reports import build_round_table, summarize_round
 
 
 def test_best_recent_version_is_exported_without_a_release(tmp_path):
@@ -37,7 +37,7 @@ def test_best_recent_version_is_exported_without_a_release(tmp_path):
         )
         header, _, row, *_ = run_command(kit, "model", "list").splitlines()
         assert header.endswith("Mean auc")
-        assert row.split()[-6:] == ["yes", "8", "80.0%", "80.0%", "0.0", "0.8750"]
+        assert row.split()[-6:] == ["yes", "8", "87.5%", "87.5%", "0.0", "0.8750"]
         run_command(kit, "model", "export", "--best", "-o", path)
         assert hashlib.sha256(path.read_bytes()).hexdigest() == best.digest
         assert "exclude" in run_command(kit, "model", "export", 4, "--best", expected_code=1)
@@ -52,7 +52,6 @@ def test_best_recent_version_is_exported_without_a_release(tmp_path):
         assert [v["version"] for v in read_json(kit, "model", "list") if v["is_best"]] == [4]
 
 
-@mark_known_issue("versions are ranked by their worst 10%, whatever those scores' sampling errors")
 def test_one_positive_row_does_not_decide_the_best_version(tmp_path):
     with create_alliance(tmp_path) as cluster:
         *large_ids, small_id = cluster.member_kits
@@ -62,20 +61,57 @@ def test_one_positive_row_does_not_decide_the_best_version(tmp_path):
             latest = commit_next_version(cluster, large | small)
         versions = read_json(cluster.admin_kit, "model", "list")
     (best_version,) = (entry["version"] for entry in versions if entry["is_best"])
-    check_promise(
-        best_version != latest.version, "one row outweighs 8 points of recall at seven members"
-    )
+    assert best_version == latest.version - 1
 
 
-def summarize_version(version, results, restored_version=None):
-    """`results` has each member's (loss, accuracy)."""
+def create_round(version, results, restored_version=None):
+    """`results` has each member's (loss, accuracy), and its row count if that is not 10,000."""
     evaluations = tuple(
-        StoredEvaluation(str(index), version, *result, 100) for index, result in enumerate(results)
+        StoredEvaluation(str(index), version, *(*result, 10_000)[:3])
+        for index, result in enumerate(results)
     )
     publication = Publication("digest", 0, (), {}, (), 1, (), restored_version, None, {})
     commitment = Commitment(0, len(results), {})
     record = RoundRecord(version, 0, 0, "projected", {}, None, (), publication, commitment)
-    return summarize_round(CommittedRound(record, evaluations))
+    return CommittedRound(record, evaluations)
+
+
+def rank_rounds(*rounds, primary_metric="auc", **last_summary_fields):
+    summaries = [summarize_round(committed) for committed in rounds]
+    summaries[-1] |= last_summary_fields
+    tables = {committed.record.number: build_round_table(committed) for committed in rounds}
+    return find_best_version(summaries, tables, primary_metric)
+
+
+@pytest.mark.parametrize("metric", ["auc", "average_precision", "balanced_accuracy"])
+@pytest.mark.parametrize("other_positive_count", [10, 1000])
+@pytest.mark.parametrize(("positive_count", "expected"), [(1, 1), (10, 2), (1000, 2)])
+def test_one_member_decides_only_beyond_its_sampling_error(
+    metric, other_positive_count, positive_count, expected
+):
+    def create_fraud_round(version, score, other_score):
+        members = [(score, positive_count), *[(other_score, other_positive_count)] * 9]
+        evaluations = tuple(
+            StoredEvaluation(
+                str(index),
+                version,
+                1,
+                0.9,
+                100 * count,
+                metrics={metric: value},
+                balanced_sample_count=4 * count,
+            )
+            for index, (value, count) in enumerate(members)
+        )
+        return replace(create_round(version, [(1, 0.9)] * 10), evaluations=evaluations)
+
+    rounds = [create_fraud_round(1, 0.45, 0.85), create_fraud_round(2, 0.95, 0.81)]
+    if metric != "balanced_accuracy":  # One positive row can move these from 0 to 1.
+        rounds = [create_fraud_round(1, 0.02, 0.85), create_fraud_round(2, 1.0, 0.81)]
+    assert rank_rounds(*rounds, primary_metric=metric) == expected
+    first, second = map(build_round_table, rounds)
+    assert has_better_scores(second, first, metric) == (expected == 2)
+    assert has_better_scores(first, second, metric) == (expected == 1)
 
 
 @pytest.mark.parametrize(
@@ -83,26 +119,28 @@ def summarize_version(version, results, restored_version=None):
     [
         pytest.param([(1, 0.8)] * 4, [(1, 0.7), *[(1, 1)] * 3], 1, id="worst before mean"),
         pytest.param([(1, 0.8)] * 4, [(1, 0.8)] * 4, 2, id="tie"),
+        pytest.param([(1, 0.8)] * 4, [(2, 0.8)] * 4, 1, id="tie goes to the next metric"),
         pytest.param([(1, 0.99)], [(1, 0.8)] * 4, 2, id="few members"),
         pytest.param([(1, 0.8)] * 4, [(None, None), *[(1, 0.9)] * 3], 1, id="failures"),
         pytest.param([(-2, None)] * 4, [(-1, None)] * 4, 1, id="loss only"),
+        pytest.param([(1, 0, 1), (1, 0.8)], [(1, 1, 1), (1, 0.7)], 1, id="accuracy of one row"),
+        pytest.param([(9, None, 1), (1, None)], [(3, None, 1), (2, None)], 1, id="loss of one row"),
         pytest.param([], [(None, None)], None, id="no scores"),
     ],
 )
 def test_ranking(first, second, expected):
-    summaries = [summarize_version(1, first), summarize_version(2, second)]
-    assert find_best_version(summaries) == expected
+    assert rank_rounds(create_round(1, first), create_round(2, second)) == expected
 
 
 def test_discarded_version_is_never_the_best():
-    summaries = [
-        summarize_version(1, [(1, 0.8)]),
-        summarize_version(2, [(1, 0.9)]),
-        summarize_version(3, [(1, 0.7)], restored_version=1),
+    rounds = [
+        create_round(1, [(1, 0.8)]),
+        create_round(2, [(1, 0.9)]),
+        create_round(3, [(1, 0.7)], restored_version=1),
     ]
-    assert find_best_version(summaries) == 1
+    assert rank_rounds(*rounds) == 1
 
 
 def test_version_of_a_replaced_model_is_never_the_best():
-    replacement = summarize_version(2, [(1, 0.5)]) | {"is_replacement": True}
-    assert find_best_version([summarize_version(1, [(1, 0.9)]), replacement]) == 2
+    rounds = [create_round(1, [(1, 0.9)]), create_round(2, [(1, 0.5)])]
+    assert rank_rounds(*rounds, is_replacement=True) == 2

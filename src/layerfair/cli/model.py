@@ -69,11 +69,7 @@ def _find_best_release(session: "AdminSession") -> dict[str, Any] | None:
         return release
     if release["version"] < (status["replacement_version"] or 0) <= best["version"]:
         return None
-    from layerfair.rounds.ranking import has_better_scores
-
-    report = session.get(f"/v1/reports/{best['version']}")
-    is_better = has_better_scores(report, session.get(f"/v1/releases/{release['number']}"))
-    return None if is_better else release
+    return None if best["is_better_than_release"] else release
 
 
 def _find_version(session: "AdminSession", version: int | None, is_best: bool) -> dict[str, Any]:

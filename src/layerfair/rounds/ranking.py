@@ -1,12 +1,24 @@
-"""Choose the best recent version, which is the fallback while there is no release."""
+"""Choose the best recent version, which is the fallback while there is no release.
 
-from collections.abc import Sequence
-from typing import NamedTuple
+Options and measurements: journal/bugs/one-row-decides-best-version.md.
+"""
 
-from layerfair.aggregation.paired_comparison import list_compared_metrics
-from layerfair.protocol.primary_metric import DEFAULT_PRIMARY_METRIC
-from layerfair.protocol.releases import ScoreSummary
+import math
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from layerfair.aggregation.fairness_score import count_effective_rows
+from layerfair.aggregation.paired_comparison import (
+    SCORE_TOLERANCE,
+    estimate_gain,
+    list_compared_metrics,
+)
+from layerfair.aggregation.ranks import compute_outlier_limit
+from layerfair.aggregation.records import FloatArray
+from layerfair.protocol.primary_metric import list_preferred_metrics
 from layerfair.protocol.report import Summary
+from layerfair.rounds.score_table import ScoreTable, get_score
 
 # Older scores may have been measured on other data.
 _RECENT_VERSION_COUNT = 20
@@ -14,43 +26,6 @@ _RECENT_VERSION_COUNT = 20
 _MIN_EVALUATED_SHARE = 0.25
 _MIN_KNOWN_SHARE = 0.5
 _MAX_FAILED_SHARE = 0.1
-
-
-class _Rating(NamedTuple):
-    """Higher values are better. Only ratings with the same `metric` are comparable."""
-
-    metric: str
-    worst_decile: float
-    mean: float
-    evaluated_count: int
-    known_count: int
-
-
-def _rate_version(summary: Summary | ScoreSummary) -> _Rating | None:
-    """Rate by the headline, or without accuracies by the loss. Return None without either."""
-    if (headline := summary["headline"]) and headline["evaluated"]:
-        scores, count = headline["all_members"], headline["evaluated"]["member_count"]
-        return _Rating(
-            headline["metric"],
-            scores["worst_decile"],
-            scores["mean"],
-            count,
-            scores["member_count"],
-        )
-    if (loss := summary["loss_summary"]) and loss["evaluated"]:
-        losses, count = loss["all_members"], loss["evaluated"]["member_count"]
-        return _Rating(
-            "loss", -losses["highest_decile"], -losses["mean"], count, losses["member_count"]
-        )
-    return None
-
-
-def has_better_scores(version: Summary, release: ScoreSummary) -> bool:
-    """Return whether `version` serves the worst 10% better than `release`, in the same metric."""
-    ours, theirs = _rate_version(version), _rate_version(release)
-    if ours is None or theirs is None or ours.metric != theirs.metric:
-        return False
-    return (ours.worst_decile, ours.mean) > (theirs.worst_decile, theirs.mean)
 
 
 def _drop_discarded(summaries: Sequence[Summary]) -> list[Summary]:
@@ -74,31 +49,105 @@ def list_recent_versions(versions: Sequence[int]) -> list[int]:
     return [v for index, v in enumerate(recent, 1 - len(recent)) if v == recent[-1] + index]
 
 
-def find_best_version(summaries: Sequence[Summary]) -> int | None:
+def _choose_metric(table: ScoreTable, primary_metric: str) -> str:
+    metric = table.choose_metric(list_preferred_metrics(primary_metric))
+    has_scores = any(get_score(metric, row) is not None for row in table.rows.values())
+    return metric if has_scores else "loss"
+
+
+def _collect_scores(tables: Sequence[ScoreTable], metric: str) -> tuple[FloatArray, FloatArray]:
+    """Return the scores and effective row counts by table and member. A loss is negated.
+
+    A missing score is NaN. A failed evaluation has no loss, and otherwise scores 0 on 0 rows.
+    """
+    member_ids = sorted({member_id for table in tables for member_id in table.rows})
+    scores = np.full((len(tables), len(member_ids)), np.nan)
+    row_counts = np.zeros_like(scores)
+    for table, table_scores, table_counts in zip(tables, scores, row_counts, strict=True):
+        for index, row in enumerate(map(table.rows.get, member_ids)):
+            if row is None:
+                continue
+            score = row.loss and -row.loss if metric == "loss" else get_score(metric, row)
+            if row.failed_version is not None:
+                table_scores[index] = np.nan if metric == "loss" else 0.0
+            elif score is not None:
+                row_count = count_effective_rows(
+                    metric, row.sample_count or 0, row.balanced_sample_count
+                )
+                table_scores[index], table_counts[index] = score, max(1, row_count)
+    return scores, row_counts
+
+
+def _remove_sampling_noise(scores: FloatArray, row_counts: FloatArray, metric: str) -> FloatArray:
+    """Move each score, by at most its sampling error, toward the one that the others predict.
+
+    That is the member's mean over all tables, plus the table's gain as a candidate's is measured.
+    """
+    is_measured = row_counts > 0
+    means = np.sum(scores, axis=0, where=is_measured) / np.maximum(1, is_measured.sum(axis=0))
+    # Twice a row's standard deviation: at most 1 for a score, and about twice the mean for a loss.
+    scales = 2 * np.abs(means) if metric == "loss" else np.ones_like(means)
+    adjusted = scores.copy()
+    for table_scores, table_counts, mask in zip(adjusted, row_counts, is_measured, strict=True):
+        gains, counts = table_scores[mask] - means[mask], table_counts[mask]
+        weights = np.minimum(1, counts / np.median(counts))
+        gain = estimate_gain(gains, weights, compute_outlier_limit(len(gains))).mean
+        errors = scales[mask] / np.sqrt(counts)
+        table_scores[mask] += np.clip(gain - gains, -errors, errors)
+    return adjusted
+
+
+def _select_best_indexes(tables: Sequence[ScoreTable], metric: str) -> list[int]:
+    """Return the indexes of the tables with the highest worst 10%, and then the highest mean.
+
+    A tie goes to the next metric that all tables have.
+    """
+    indexes = list(range(len(tables)))
+    for name in list_compared_metrics(metric):
+        if len(indexes) == 1 or (
+            name != "loss" and any(_choose_metric(table, name) != name for table in tables)
+        ):
+            continue
+        adjusted = _remove_sampling_noise(*_collect_scores(tables, name), name)
+        ordered = [np.sort(scores[~np.isnan(scores)]) for scores in adjusted]
+        for divisor in (10, 1):
+            means = {i: ordered[i][: math.ceil(len(ordered[i]) / divisor)].mean() for i in indexes}
+            indexes = [i for i in indexes if means[i] >= max(means.values()) - SCORE_TOLERANCE]
+    return indexes
+
+
+def has_better_scores(version: ScoreTable, release: ScoreTable, primary_metric: str) -> bool:
+    """Return whether `version` serves the worst 10% better than `release`, in the same metric."""
+    metric = _choose_metric(version, primary_metric)
+    if not (version.rows and release.rows) or metric != _choose_metric(release, primary_metric):
+        return False
+    return _select_best_indexes([version, release], metric) == [0]
+
+
+def find_best_version(
+    summaries: Sequence[Summary], tables: Mapping[int, ScoreTable], primary_metric: str
+) -> int | None:
     """Return the version that serves the worst 10% best, or None if no version has scores.
 
-    `summaries` is in ascending order. Ties go to the higher mean, and then to the newer version.
+    `summaries` is in ascending order, and `tables` has their versions. The newest wins a tie.
     """
-    rated = [
-        (summary, rating)
-        for summary in _drop_discarded(summaries)
-        if (rating := _rate_version(summary))
-    ]
-    if not rated:
+    scored = [summary for summary in _drop_discarded(summaries) if tables[summary["version"]].rows]
+    if not scored:
         return None
-    # A rating by an earlier one of these outranks every rating by another metric.
-    metrics = list_compared_metrics(rated[0][0]["primary_metric"] or DEFAULT_PRIMARY_METRIC)
-    metrics += [rating.metric for _, rating in rated]
-    min_evaluated_count = _MIN_EVALUATED_SHARE * max(rating.evaluated_count for _, rating in rated)
-    min_known_count = _MIN_KNOWN_SHARE * max(rating.known_count for _, rating in rated)
-    return max(
-        (
-            rating.evaluated_count > min_evaluated_count and rating.known_count > min_known_count,
+    tables = {summary["version"]: tables[summary["version"]] for summary in scored}
+    min_evaluated_count = _MIN_EVALUATED_SHARE * max(len(t.evaluations) for t in tables.values())
+    min_known_count = _MIN_KNOWN_SHARE * max(len(table.rows) for table in tables.values())
+    metrics = list_compared_metrics(primary_metric)
+
+    def rank_evidence(summary: Summary) -> tuple[bool, bool, int]:
+        table = tables[summary["version"]]
+        return (
+            len(table.evaluations) > min_evaluated_count and len(table.rows) > min_known_count,
             summary["failed_evaluation_count"] <= _MAX_FAILED_SHARE * summary["evaluation_count"],
-            -metrics.index(rating.metric),
-            rating.worst_decile,
-            rating.mean,
-            summary["version"],
+            -metrics.index(_choose_metric(table, primary_metric)),
         )
-        for summary, rating in rated
-    )[-1]
+
+    ranks = {summary["version"]: rank_evidence(summary) for summary in scored}
+    versions = sorted(version for version, rank in ranks.items() if rank == max(ranks.values()))
+    metric = _choose_metric(tables[versions[0]], primary_metric)
+    return versions[max(_select_best_indexes([tables[version] for version in versions], metric))]

@@ -31,7 +31,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential, list_named_credentials
 from layerfair.rounds.last_known import LastKnown, LastKnownByVersion
 from layerfair.rounds.member_settings import get_encoded_settings
-from layerfair.rounds.ranking import find_best_version, list_recent_versions
+from layerfair.rounds.ranking import list_recent_versions
 from layerfair.rounds.records import (
     Member,
     OpenRound,
@@ -52,6 +52,7 @@ from layerfair.rounds.releases.transitions import CandidateChangedError
 from layerfair.rounds.served_versions import ModelSelection
 from layerfair.server.api import admin_documents as documents
 from layerfair.server.api.access import CALLER, get_origin
+from layerfair.server.api.best_version import read_best_version
 from layerfair.server.api.downloads import send_model
 from layerfair.server.api.parsing import get_query_integer, parse_integer, read_json_object
 from layerfair.server.api.served_model import get_model_context
@@ -243,8 +244,10 @@ async def read_versions(context: ModelContext) -> list[documents.ListedVersion]:
     recent = list_recent_versions(
         [r.version for r in records if r.version >= schema_version and r.version not in discarded]
     )
-    best_version = find_best_version([s for s in summaries if s["version"] in recent])
     release = get_releases(snapshot).current
+    best = await read_best_version(
+        context, [s for s in summaries if s["version"] in recent], release
+    )
     summary_by_version = {summary["version"]: summary for summary in summaries}
     for version in {record.version for record in records} - summary_by_version.keys():
         if (
@@ -261,7 +264,8 @@ async def read_versions(context: ModelContext) -> list[documents.ListedVersion]:
             size_bytes=retained.model.reference.size,
             published_at=retained.published_at,
             is_pinned=retained.is_pinned,
-            is_best=retained.version == best_version,
+            is_best=retained.version == best.version,
+            is_better_than_release=retained.version == best.version and best.is_better_than_release,
             release_number=release.number
             if release and release.version == retained.version
             else None,

@@ -88,6 +88,7 @@ class ListedVersion(BaseModel):
     """A retained version. It has no scores until its round is committed.
 
     `is_best` marks the best recent version, and `release_number` the current release's newest.
+    Only the best version can have `is_better_than_release`.
     """
 
     version: Count
@@ -96,6 +97,7 @@ class ListedVersion(BaseModel):
     published_at: Timestamp
     is_pinned: bool
     is_best: bool
+    is_better_than_release: bool
     release_number: Count | None
     evaluation_count: Count | None
     failed_evaluation_count: Count | None
