@@ -9,7 +9,7 @@ from support.cluster import create_small_weights, wait_until
 from support.commands import run_command
 from support.injection import Injector
 from support.raw_api import RawApi
-from support.raw_releases import ReleaseDriver, put_pair, start_release_cluster
+from support.raw_releases import ReleaseDriver, find_notice, put_pair, start_release_cluster
 
 from layerfair.tensors.model_file import write_model
 
