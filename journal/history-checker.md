@@ -283,7 +283,8 @@ resume both forms of download on other servers, of current and of superseded ver
 | `P4.fork`, `P4.release_fork` | Downloads, reports and statuses give one version, release or candidate two digests. |
 | `P4.minority_answered` | A server starts a download or admits an update while it has no majority. This needs the fault's interval, which the fault campaign records. |
 | `P5.accuracy`, `P5.evaluation_lost` | A reported value is not that member's first evaluation of that digest; a saved evaluation is missing from the last revision. |
-| `P5.wrong_digest`, `P5.window`, `P5.unevaluated` | An evaluation is accepted with another version's digest, or refused though valid; a version that no member received or evaluated is committed with no rollback or replacement pending. |
+| `P5.wrong_digest`, `P5.window`, `P5.unevaluated` | An evaluation is accepted with another version's digest, or refused though valid; a version that no member received or evaluated is committed instead of aborted. |
+| `P1.aborted` | An aborted round had scores or commits an update; a committed round rejects one as aborted; or training continues from a version with such updates. |
 | `P5.release_accuracy`, `P5.release_evaluation_lost`, `P5.release_score` | A release's or candidate's report has a value that the member did not send for that digest, lacks a saved pair, or has scores that do not follow. |
 | `P5.release_source` | A release has other weights than its winner, version or backup, or one candidate is released twice. |
 | `P5.anonymous_report`, `P5.anonymous_release_report`, `privacy.report`, `privacy.release` | A member's form of a report differs from the administrator's in an own entry or by more than the documented rounding, or names another member. |
