@@ -81,6 +81,7 @@ groups:
         expr: >-
           max(avg_over_time(layerfair_headline_worst_decile[1h]))
           < max(avg_over_time(layerfair_headline_worst_decile[1h] offset 1d)) - 0.05
+          and count(count by (metric) (last_over_time(layerfair_headline_metric[25h]))) == 1
         labels: {severity: warning}
         annotations: {summary: "The worst 10% lost five points in a day; see `layerfair report`."}
       - alert: LayerfairReleasesStalled

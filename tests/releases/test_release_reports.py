@@ -10,7 +10,6 @@ from support.raw_api import RawApi
 from support.raw_releases import ReleaseDriver, put_pair, start_release_cluster
 
 from layerfair.rounds.records import get_archive
-from layerfair.rounds.releases.records import get_releases
 
 
 def test_headline_has_the_last_known_scores_of_absent_members(driver):
@@ -107,17 +106,3 @@ def test_released_version_gains_its_later_evaluations_and_keeps_them(driver, clu
     for number, accuracy in ((1, 0.7), (2, 0.6)):
         members = driver.admin.get_json(f"/v1/releases/{number}")["members"]
         assert [entry["accuracy"] for entry in members.values()] == [accuracy] * 3
-
-
-def test_release_records_whether_its_candidate_was_a_single_version(driver, cluster):
-    for number, release_accuracy in ((1, None), (2, 0.5)):
-        notice = driver.open_candidate()
-        for member in driver.members:
-            assert put_pair(member, notice, 0.9, release_accuracy).status == 204
-        wait_until(
-            lambda number=number: (
-                driver.complete_round()
-                and (driver.get_status()["current"] or {}).get("number") == number
-            )
-        )
-        assert get_releases(read_metadata(cluster)).current.is_single_version == (number == 1)

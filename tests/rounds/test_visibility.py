@@ -1,7 +1,6 @@
 """An anonymous report is a function of the reader's entries and the published scores alone."""
 
 import random
-from dataclasses import replace
 from fractions import Fraction
 from types import SimpleNamespace
 
@@ -16,7 +15,7 @@ from support.committed_rounds import (
     store_evaluations,
 )
 
-from layerfair import Evaluation
+from layerfair import Evaluation, FairAggregator, MemberUpdate
 from layerfair.aggregation.releases import PairedEvaluation, ReleaseState, decide_candidate
 from layerfair.rounds.releases.records import (
     Candidate,
@@ -159,13 +158,17 @@ def test_balanced_accuracy_is_not_published_as_a_substitute(primary_metric):
     assert anonymous["members"]["m0"]["balanced_accuracy"] == pytest.approx(0.94)
 
 
-def test_restore_reason_omits_how_many_losses_rose():
-    outcome = "the weights of version 2 were restored"
-    reason = f"of 3 evaluations up to version 4, 0 failed and 2 had a higher loss; {outcome}"
-    committed = create_round([0.9, 0.8], 2)
-    publication = replace(
-        committed.record.publication, restore_reason=reason, rejections={"m0": reason}
-    )
-    committed = replace(committed, record=replace(committed.record, publication=publication))
-    report = anonymize_report(build_report(committed, {}), "m0")
-    assert report["restore_reason"] == report["rejected_updates"][0]["reason"] == outcome
+def test_restore_reason_does_not_count_the_losses_that_rose():
+    def find_restore_reason(harmed_count):
+        aggregator = FairAggregator({"w": np.zeros(1)}, strategy="average")
+        for version in range(20):
+            losses = {f"m{i}": 50.0 if version > 3 and i < harmed_count else 0.5 for i in range(9)}
+            result = aggregator.aggregate(
+                [MemberUpdate(key, {"w": np.ones(1)}, loss, 100) for key, loss in losses.items()],
+                {key: Evaluation(loss, 0.9, 100) for key, loss in losses.items()},
+            )
+            if result.restore_reason:
+                return result.restore_reason
+        pytest.fail("the guard restored no version")
+
+    assert find_restore_reason(8) == find_restore_reason(9)

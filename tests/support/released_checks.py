@@ -20,10 +20,11 @@ EVALUATION = Evaluation(loss=0.02, accuracy=0.93, sample_count=100)
 
 
 def assert_contains(actual, expected, path=""):
-    """Objects in `actual` may have further fields."""
+    """Objects in `actual` may have further fields. Release 0.5 removed `delayed_statistics`."""
     if isinstance(expected, dict):
         for name, value in expected.items():
-            assert_contains(actual[name], value, f"{path}.{name}")
+            if name != "delayed_statistics":
+                assert_contains(actual[name], value, f"{path}.{name}")
     elif isinstance(expected, list):
         for index, pair in enumerate(zip(actual, expected, strict=True)):
             assert_contains(*pair, f"{path}[{index}]")

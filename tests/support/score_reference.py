@@ -4,6 +4,7 @@ import math
 from statistics import NormalDist, fmean, harmonic_mean, pstdev
 
 SCORE_NAMES = ("accuracy", "balanced_accuracy", "recall", "precision")
+HEADLINE_NAMES = ("auc", "balanced_accuracy", "accuracy")
 
 
 def get_state(evaluation):
@@ -16,7 +17,11 @@ def measure_scores(evaluation):
     """Return the defined scores of one evaluation with two classes, by name."""
     if not evaluation or get_state(evaluation) != "evaluated":
         return {}
-    scores = {"accuracy": evaluation.get("accuracy"), **evaluation.get("metrics", {})}
+    scores = {
+        "loss": evaluation["loss"],
+        "accuracy": evaluation.get("accuracy"),
+        **evaluation.get("metrics", {}),
+    }
     if matrix := evaluation.get("confusion_matrix"):
         (true_negatives, false_positives), (_, true_positives) = matrix
         negatives, positives = map(sum, matrix)
@@ -26,10 +31,6 @@ def measure_scores(evaluation):
             scores["balanced_accuracy"] = (scores["recall"] + true_negatives / negatives) / 2
         if true_positives + false_positives:
             scores["precision"] = true_positives / (true_positives + false_positives)
-    elif scores["accuracy"] is not None:
-        scores["headline"] = scores["accuracy"]
-    if "balanced_accuracy" in scores:
-        scores["headline"] = scores["balanced_accuracy"]
     return {name: value for name, value in scores.items() if value is not None}
 
 
@@ -42,8 +43,6 @@ def find_last_known(evaluations):
             has_failed = get_state(evaluation) == "failed"
         if "accuracy" in scores and "confusion_matrix" not in evaluation:
             sources.pop("balanced_accuracy", None)
-        elif "accuracy" in scores and "balanced_accuracy" not in sources:
-            sources.pop("headline", None)  # A member with rows of one class is left out.
         sources |= dict.fromkeys(scores, evaluation)
     return sources, has_failed
 
@@ -53,6 +52,7 @@ def compute_interval(evaluation, name):
     score, count = measure_scores(evaluation)[name], evaluation["sample_count"]
     if name != "accuracy" and "confusion_matrix" in evaluation:
         count = round(2 * harmonic_mean(list(map(sum, evaluation["confusion_matrix"]))))
+    count /= 2 if name == "auc" else 1
     z = NormalDist().inv_cdf(0.975)
     radius = z * math.sqrt(score * (1 - score) / count + z**2 / (4 * count**2))
     return [(score + z**2 / (2 * count) + sign * radius) / (1 + z**2 / count) for sign in (-1, 1)]
@@ -89,11 +89,28 @@ class ReferenceReport:
         every = [*current.items(), *((key, e) for key in earlier for e in earlier[key])]
         self.sizes = {key: e["sample_count"] for key, e in every if e["sample_count"]}
         self.scored_ids = {key for key, e in current.items() if get_state(e) == "evaluated"}
-        is_balanced = any(
-            source is current.get(key) or "accuracy" not in measure_scores(current.get(key))
-            for key, source in self.list_sources("balanced_accuracy").items()
+        self.headline_name = next(filter(self.is_sent_by_most, HEADLINE_NAMES), "accuracy")
+        self.compared_names = (self.headline_name, *HEADLINE_NAMES)
+
+    def is_sent_by_most(self, name):
+        def has_one_class(evaluation):
+            return not all(map(sum, evaluation.get("confusion_matrix", ())))
+
+        members = [sources for sources, _ in self.known.values() if sources]
+        able_count = sum(name in s or not has_one_class(s.get("accuracy", {})) for s in members)
+        count = len(self.list_sources(name))
+        omitting_count = sum(
+            "accuracy" in measure_scores(e)
+            and name not in measure_scores(e)
+            and not has_one_class(e)
+            for e in self.current.values()
         )
-        self.headline_name = "headline" if is_balanced else "accuracy"
+        return (
+            count > able_count / 2
+            and count >= min(2, len(members))
+            and omitting_count <= max(len(self.list_evaluated(name)), 1, 0.05 * len(members))
+            and self.summarize_score(name)
+        )
 
     def list_sources(self, name):
         return {key: sources[name] for key, (sources, _) in self.known.items() if name in sources}
@@ -102,25 +119,24 @@ class ReferenceReport:
         measured = ((measure_scores(e), e["sample_count"]) for e in self.current.values())
         return [(scores[name], count) for scores, count in measured if name in scores]
 
-    def list_all_members(self, name):
+    def list_all_members(self, name, is_named=False):
         rows = {
             key: (measure_scores(source)[name], source["sample_count"])
             for key, source in self.list_sources(name).items()
         }
-        if rows and name in ("headline", *SCORE_NAMES):
+        if rows and not is_named:
             rows |= {key: (0, self.sizes[key]) for key, (_, failed) in self.known.items() if failed}
         return list(rows.values())
 
-    def summarize_score(self, name):
+    def summarize_score(self, name, is_named=False):
         is_still_sent = (
             self.list_evaluated(name) or self.list_sources(name).keys() - self.scored_ids
         )
         if not (self.scored_ids and is_still_sent):
             return None
-        is_named = name not in ("headline", *SCORE_NAMES)
         return {
             "evaluated": compute_statistics(self.list_evaluated(name), is_named),
-            "all_members": compute_statistics(self.list_all_members(name), is_named),
+            "all_members": compute_statistics(self.list_all_members(name, is_named), is_named),
         }
 
     def summarize_model(self):
@@ -128,21 +144,22 @@ class ReferenceReport:
         if headline := self.summarize_score(self.headline_name):
             values = [value for value, _ in self.list_all_members(self.headline_name)]
             headline["fairness_score"] = compute_jain_index(values)
-            headline["metric"] = self.headline_name.replace("headline", "balanced_accuracy")
+            headline["metric"] = self.headline_name
         states = [get_state(evaluation) for evaluation in self.current.values()]
         losses = [
             (e["loss"], e["sample_count"])
             for e in self.current.values()
             if get_state(e) == "evaluated"
         ]
+        measured = next(filter(None, map(self.list_evaluated, self.compared_names)), [])
         return {
             "headline": headline,
             "scores": {name: self.summarize_score(name) for name in SCORE_NAMES},
-            "metrics": {"auc": self.summarize_score("auc")},
+            "metrics": {"auc": self.summarize_score("auc", is_named=True)},
             "loss_summary": {"evaluated": compute_statistics(losses, True)} if losses else None,
             "evaluation_count": len(states),
             "failed_evaluation_count": states.count("failed"),
-            "fairness_score": compute_jain_index([v for v, _ in self.list_evaluated("accuracy")]),
+            "fairness_score": compute_jain_index([value for value, _ in measured]),
         }
 
     def summarize_round(self):
@@ -173,13 +190,20 @@ class ReferenceReport:
         return entry
 
     def list_behind_member_ids(self):
-        name = self.headline_name
-        if not (summary := self.summarize_score(name)):
+        if not self.summarize_score(self.headline_name):
             return []
-        behind_ids = {key for key, (_, has_failed) in self.known.items() if has_failed}
-        for key, source in self.list_sources(name).items():
-            if compute_interval(source, name)[1] < summary["all_members"]["mean"]:
-                behind_ids.add(key)
+
+        def is_below_mean(sources):
+            if name := next((name for name in self.compared_names if name in sources), None):
+                mean = fmean(value for value, _ in self.list_all_members(name))
+                return compute_interval(sources[name], name)[1] < mean
+            return False
+
+        behind_ids = []
+        for key, (sources, has_failed) in self.known.items():
+            measured = dict.fromkeys(measure_scores(self.current.get(key)), self.current.get(key))
+            if has_failed or is_below_mean(sources) or is_below_mean(measured):
+                behind_ids.append(key)
         return sorted(behind_ids)
 
 

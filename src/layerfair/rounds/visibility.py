@@ -12,7 +12,6 @@ from collections.abc import Iterable, Mapping
 from typing import Any, cast
 
 from layerfair.protocol.primary_metric import list_preferred_metrics
-from layerfair.protocol.releases import CandidateOutcome
 from layerfair.protocol.report import (
     MemberResult,
     OtherScores,
@@ -90,15 +89,14 @@ def list_other_scores(
     }
 
 
-def anonymize_reason(outcome: CandidateOutcome, reason: str) -> str:
+def anonymize_reason(outcome: str, reason: str) -> str:
     """Return a reason that says no more about the members' evaluations than `outcome` does."""
     return _DECISION_REASONS.get(outcome, reason)
 
 
 def anonymize_summary(summary: Summary) -> Summary:
     """Return the `Summary` fields, with `anonymous_statistics` in place of the statistics."""
-    statistics, reason = summary["anonymous_statistics"], summary["restore_reason"]
-    if statistics is None:
+    if (statistics := summary["anonymous_statistics"]) is None:
         raise ValueError(f"the summary of round {summary['round_number']} is already anonymous")
     fields: dict[str, Any] = {
         name: value for name, value in summary.items() if name in Summary.__annotations__
@@ -108,8 +106,6 @@ def anonymize_summary(summary: Summary) -> Summary:
         **statistics,
         **flatten_statistics(statistics),
         "anonymous_statistics": None,
-        # The cause, before the semicolon, counts the members whose loss has risen.
-        "restore_reason": reason and reason.rpartition("; ")[2],
     }
 
 
@@ -121,7 +117,6 @@ def anonymize_report(report: Report, member_id: str) -> Report:
 
     members, evaluations = report["members"], report["evaluations"]
     summary = anonymize_summary(report)
-    restore_reasons = report["restore_reason"] or "", summary["restore_reason"] or ""
     return {
         **summary,
         **list_other_scores(members, member_id, summary),
@@ -136,9 +131,7 @@ def anonymize_report(report: Report, member_id: str) -> Report:
         ],
         "updates": [update for update in report["updates"] if update["member_id"] == member_id],
         "rejected_updates": [
-            {**update, "reason": update["reason"].replace(*restore_reasons)}
-            for update in report["rejected_updates"]
-            if update["member_id"] == member_id
+            update for update in report["rejected_updates"] if update["member_id"] == member_id
         ],
         "evaluations": {key: evaluations[key] for key in keep_own_id(evaluations)},
         "restore_version": report["restore_version"],

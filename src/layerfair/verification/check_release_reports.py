@@ -5,6 +5,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 
+from layerfair.rounds.visibility import anonymize_reason
 from layerfair.verification.check_evaluations import get_reported_values
 from layerfair.verification.check_reports import (
     compute_fairness_score,
@@ -141,6 +142,9 @@ def check_release_visibility(history: History) -> Iterator[Violation]:
 
 def _list_changed_fields(view: Document, report: Document, member_id: str) -> list[str]:
     expected = {name: report[name] for name in _SHARED_FIELDS}
+    outcome = "won" if report.get("origin") == "comparison" else report.get("outcome")
+    if outcome:
+        expected["reason"] = anonymize_reason(outcome, report["reason"])
     expected["own_result"] = report["members"].get(member_id)
     for name in report.keys() & {"members", "release_members"}:
         expected[name] = {key: entry for key, entry in report[name].items() if key == member_id}

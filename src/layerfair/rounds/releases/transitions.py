@@ -193,11 +193,7 @@ class ReleaseChange:
         self.close_candidate("withdrawn", "an administrator changed the release")
         release = Release(number, source.model, source.version, self.now, origin, reason)
         if isinstance(source, Candidate):
-            release = replace(
-                release,
-                candidate_number=source.number,
-                is_single_version=source.step is None or source.is_single_version,
-            )
+            release = replace(release, candidate_number=source.number)
             steps = append_step(steps, source.step, source.model) if source.step else ()
             self.decision_state = release_winner(self.decision_state)
         elif isinstance(source, RetainedVersion):
@@ -281,7 +277,6 @@ def open_candidate(
     version: int,
     published_version: int,
     now: float,
-    is_single_version: bool = False,
 ) -> Transaction:
     """Ask the members to compare `model` with `release`. No candidate may be open."""
     releases = get_releases(snapshot)
@@ -289,7 +284,7 @@ def open_candidate(
     candidate = Candidate(number, model, version, now, published_version, release, step)
     releases = replace(
         releases.record_candidate(published_version, schedule),
-        open_candidate=replace(candidate, is_single_version=is_single_version),
+        open_candidate=candidate,
         next_candidate_number=number + 1,
     )
     return Transaction(
