@@ -14,6 +14,7 @@ PATTERN_BY_KIND = {
     "revocations": r"data/revoked\.crl",
     "record": r"data/metadata/record\.json",
     "provenance": r"data/metadata/provenance-v1\.json",
+    "content-digest": r"data/metadata/content-digest-v1\.json",
     "etcd-version": r"data/metadata/etcd-version-v1",
     "etcd-log": r"data/metadata/etcd/member/wal/\S+\.wal",
     "etcd-next-log": r"data/metadata/etcd/member/wal/\d\.tmp",

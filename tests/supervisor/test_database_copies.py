@@ -1,14 +1,16 @@
 """A database that came in a snapshot is no independent vote until a comparison has checked it."""
 
+import asyncio
 import os
 import re
+from pathlib import Path
 
 import pytest
-from support.cluster import copy_deployment
+from support.cluster import copy_deployment, wait_until
 from support.commands import run_command
-from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import (
     POSTPONE_COMPARISONS,
+    connect,
     connect_to_member,
     prepare_snapshot,
     read_value,
@@ -20,11 +22,12 @@ from support.metadata_cluster import (
 )
 
 from layerfair.cluster.local import LocalServer, stop_servers
-from layerfair.cluster.maintenance import replace_machine
 from layerfair.cluster.ports import reserve_free_blocks
+from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
 from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.peers import Peers
+from layerfair.supervisor.scrub import RECHECK_SECONDS
 
 ORIGINAL_VALUE, MODIFIED_VALUE = b"original value", b"modified value"
 
@@ -136,11 +139,14 @@ async def test_replacement_of_a_destroyed_dissenter_ends_the_dispute(
     deployment = copy_deployment(cluster, tmp_path_factory.mktemp("operator") / "deployment")
     ((base_port, reservation),) = reserve_free_blocks(1).items()
     with reservation:
-        config = replace_machine(deployment, "server-2", f"localhost:{base_port}")
+        path = deployment.servers_directory / "server-2" / "layerfair.toml"
+        text = path.read_text().replace(f"= {destroyed.config.address.base_port}", f"= {base_port}")
+        path.write_text(text)  # As on another machine, no peer can connect to it.
+        config = deployment.load_server_configs()[1]
         replacement = LocalServer(config, deployment.directory / "replacement.log")
         use_metadata_server(replacement)
         cluster.servers.append(replacement)
-        await start_servers([replacement])
+        replacement.start()
         await wait_for_reports([first, third], database_state="verified")
 
 
@@ -199,17 +205,85 @@ async def test_copy_with_a_corrupt_key_waits_for_the_absent_server(start_metadat
     assert list_discarded(servers) == [damaged, lagging]
 
 
-@mark_known_issue("no reachable state shows damage that fails no checksum and no structural check")
-async def test_diverged_leader_and_its_copy_give_no_wrong_answer(start_metadata_cluster):
-    damaged, intact, lagging = await stop_third_server(await start_metadata_cluster(3))
+def remove_receipt(server):
+    """A later revision of another key then hides the entry, and the file stays well-formed."""
+    modify_value(server, b"receipt", b"version")
+
+
+@pytest.mark.parametrize("damage_database", [modify_value, remove_receipt])
+async def test_diverged_leader_and_its_copy_give_no_wrong_answer(
+    start_metadata_cluster, damage_database
+):
+    damaged, intact, lagging = servers = await stop_third_server(await start_metadata_cluster(3))
+    await write_value(damaged, b"2")
     stop_servers([damaged, intact])
-    modify_value(damaged)
+    damage_database(damaged)
     damaged.start(), lagging.start()
-    is_serving = "verified" in await wait_for_comparisons([damaged, lagging])
-    check_promise(
-        not is_serving or await read_value(lagging, "receipt") == ORIGINAL_VALUE,
-        "two servers confirm a value that was never written",
-    )
+    for server in (damaged, lagging):
+        await wait_for_reports([server], is_etcd_running=True, has_reached_quorum=True)
+    assert "verified" not in await wait_for_comparisons([damaged, lagging])
+
+    intact.start()
+    await wait_for_reports([intact], is_etcd_running=True)
+    for server in (damaged, lagging):
+        run_command(None, "server", server.config.directory, "--discard-database")
+    for server in (damaged, lagging):
+        await wait_for_log(server, "promoted to voter")
+    await wait_for_value(servers, ORIGINAL_VALUE)
+
+
+async def read_raft_index(server):
+    async with connect_to_member(server) as member:
+        return int((await retry_until(member.gateway.read_status))["raftIndex"])
+
+
+async def test_copy_confirms_no_read_of_its_running_source(start_metadata_cluster):
+    async def is_log_constant():
+        index = await read_raft_index(damaged)
+        await asyncio.sleep(3 * RECHECK_SECONDS)
+        return await read_raft_index(damaged) == index
+
+    damaged, intact, lagging = await stop_third_server(await start_metadata_cluster(3))
+    intact.kill()
+    modify_value(damaged)
+    lagging.start()
+    await wait_for_value([lagging], MODIFIED_VALUE)
+    async with connect(damaged) as store:
+        with pytest.raises(UnavailableError, match="has not recorded revision"):
+            await store.read("receipt")
+    await retry_until(is_log_constant)  # Otherwise a snapshot would overwrite the intact database.
+
+
+async def test_copy_without_a_digest_waits_for_the_operator(start_metadata_cluster):
+    leader, _, lagging = servers = await stop_third_server(await start_metadata_cluster(3))
+    stop_servers(servers)
+    for server in servers:  # As after an upgrade from 0.4.
+        (server.config.metadata_directory / "content-digest-v1.json").unlink()
+    leader.start(), lagging.start()
+    await wait_for_log(lagging, pattern := r"this machine: touch (\S+)")
+    assert (await fetch_report(lagging)).database_state == "unverified"
+    (marker_path := Path(re.search(pattern, lagging.log_path.read_text())[1])).touch()
+    assert await read_value(leader, "receipt") == ORIGINAL_VALUE
+    await asyncio.to_thread(wait_until, lambda: not marker_path.exists())
+
+
+async def test_copy_of_a_verified_copy_serves_without_its_source(start_metadata_cluster):
+    first, third, second = await stop_third_server(await start_metadata_cluster(3))
+    third.stop()
+    await start_servers([second])
+    old_inode = get_database_path(third.config).stat().st_ino
+    last_index = await read_raft_index(second) + 10_500
+    async with connect_to_member(second) as member:
+        while await read_raft_index(second) < last_index:
+            body = {"key": "/w=="}
+            await asyncio.gather(
+                *(member.gateway.call("kv/deleterange", body, 60) for _ in range(100))
+            )
+        await member.commit(Transaction(puts={"version": b"2"}, delete_prefixes=["padding-"]))
+    first.kill()
+    await start_servers([third])
+    assert get_database_path(third.config).stat().st_ino != old_inode
+    assert await wait_for_comparisons([second, third]) == ["verified"] * 2
 
 
 async def test_checked_copy_outvotes_a_damaged_database(start_metadata_cluster):

@@ -104,6 +104,18 @@ async def stall_comparison(*arguments):
     await asyncio.Event().wait()
 scrub.compare_with_peers = stall_comparison
 """
+STALL_AFTER_BARRIER = """
+import asyncio
+from layerfair.supervisor import disk_check
+fetch_view = disk_check._fetch_quorum_view
+async def fetch_and_stall(disk, *arguments):
+    view = await fetch_view(disk, *arguments)
+    print("the reply has stalled", flush=True)
+    while not (disk.server_directory / "resume").exists():
+        await asyncio.sleep(0.05)
+    return view
+disk_check._fetch_quorum_view = fetch_and_stall
+"""
 BLOCK_CLIENT_PORTS = """
 from layerfair.errors import UnavailableError
 from layerfair.supervisor.peers import Peers
@@ -460,6 +472,35 @@ async def test_disk_that_stalls_around_its_decision_elects_no_reverted_one(
     await retry_until(lambda: has_decided(a))
     (c.config.directory / "resume").touch()
     await assert_waits_without_etcd(servers[waiting_index], "must form a majority first")
+    await assert_restart_recovers_write(b, servers)
+
+
+async def test_disk_with_an_outdated_barrier_elects_no_reverted_one(start_metadata_cluster):
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    c.kill()
+    await write_value(a, b"1")
+    for server in servers:
+        server.kill()
+        PositionCopies(server.config).memory_path.write_bytes(b"")  # As after a reboot.
+    for server in (a, b):  # Their disks stay unproven, so the third server keeps its markers.
+        server.command[1:2] = ["-c", POSTPONE_RECORDS]
+        server.start()
+    start_with_patch(c, STALL_AFTER_BARRIER)
+    await wait_for_log(c, "the reply has stalled")
+    copy_directory = copy_disk(a)
+    await write_value(b, b"2")
+    a.kill(), b.kill()
+    restore_disk(a, copy_directory)
+    use_metadata_server(a), use_metadata_server(b)
+    await start_without_etcd(b)
+    a.log_path.unlink()
+    a.start()
+    await asyncio.to_thread(
+        wait_until, lambda: has_etcd_member(a) or "majority first" in a.log_path.read_text()
+    )
+    waiting = c if has_etcd_member(a) else a  # An earlier barrier may have led to an announcement.
+    (c.config.directory / "resume").touch()
+    await assert_waits_without_etcd(waiting, "must form a majority first")
     await assert_restart_recovers_write(b, servers)
 
 

@@ -14,6 +14,7 @@ from support.metadata_cluster import (
     connect,
     connect_to_member,
     copy_disk,
+    destroy_cluster,
     read_record,
     read_value,
     restore_disk,
@@ -24,6 +25,7 @@ from support.metadata_cluster import (
     wait_until_recorded,
     write_value,
 )
+from support.released import extract_release, open_released_cluster
 from support.volumes import mount_shared_memory, run_in_mount_namespace
 
 from layerfair.cluster.local import stop_servers
@@ -39,6 +41,15 @@ import runpy, sys
 from layerfair.supervisor import local_disk
 def save_record(config, record): raise PermissionError(13, 'Permission denied')
 local_disk.save_record = save_record
+sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
+"""
+STALL_ETCD_START = """
+import runpy, sys, time
+from layerfair.supervisor import service
+def stall_start(*arguments):
+    print("the start has stalled", flush=True)
+    time.sleep(3600)
+service.save_disk_version = stall_start
 sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
 """
 
@@ -160,6 +171,53 @@ async def assert_write_is_unrecorded(server):
 
     async with connect(server) as store:
         await retry_until(is_refused)
+
+
+async def test_supervisor_of_a_release_without_records_does_not_count(tmp_path):
+    cluster, _ = open_released_cluster("0.3.0", tmp_path, 3)
+    a, b, _ = cluster.servers
+    environment = extract_release("0.3.0", tmp_path / "release")
+    try:
+        for server in cluster.servers:
+            server.start(None if server is a else environment)
+        async with connect_to_member(a) as member:
+            await retry_until(member.read)
+        await assert_write_is_unrecorded(a)
+        b.stop()
+        b.start()
+        await write_value(a, b"2")
+    finally:
+        destroy_cluster(cluster)
+
+
+async def test_disk_that_is_reverted_after_its_confirmation_does_not_vote(start_metadata_cluster):
+    async def has_decided():
+        if "--confirm-disk" in a.log_path.read_text():
+            return True
+        async with connect_to_member(c) as member:
+            assert (await member.read("version")).get("version").value == b"2"
+        return False
+
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    stop_servers(servers)
+    await restart_without_records([a, b])
+    copy_directory = copy_disk(a)
+    await write_value(a, b"2")
+    a.kill(), b.kill()
+    PositionCopies(a.config).memory_path.unlink()
+    run_command(None, "server", a.config.directory, "--confirm-disk")
+    commands = [server.command.copy() for server in (a, c)]
+    for server in (a, c):
+        server.command[1:2] = ["-c", STALL_ETCD_START]
+        server.start()
+    await wait_for_log(a, "the start has stalled")
+    a.kill(), c.kill()
+    a.command, c.command = commands
+    restore_disk(a, copy_directory)
+    a.start(), c.start()
+    await retry_until(has_decided)
+    await start_servers([b])
+    assert [await read_value(server) for server in servers] == [b"2"] * 3
 
 
 async def test_supervisor_with_an_outdated_read_only_copy_does_not_count(start_metadata_cluster):

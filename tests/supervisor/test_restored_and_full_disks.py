@@ -2,13 +2,16 @@
 
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import run_command
 from support.metadata_cluster import (
     copy_disk,
+    create_metadata_cluster,
     read_record,
     read_value,
     restore_disk,
@@ -21,13 +24,18 @@ from support.metadata_cluster import (
 from support.raw_api import connect_members
 from support.volumes import mount_memory_directory
 
+from layerfair._support.serialization import decode_json
+from layerfair.cluster.local import stop_servers
 from layerfair.errors import ConfigurationError
 from layerfair.metadata.revision_file import get_revision_path
+from layerfair.rounds import keys
+from layerfair.rounds.final_seal import FinalSeal, encode_final_seal
 from layerfair.supervisor.disk import Position, save_record
 from layerfair.supervisor.disk_proof import accept_disk_rollback, save_disk_confirmation
 from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.raft_log import read_log_end
+from layerfair.supervisor.rollback_seal import ROLLBACK_REASON, SEAL_PUTS
 from layerfair.supervisor.service import MAX_DAMAGE_REPORTS
 from layerfair.supervisor.stores import get_sqlite_path
 
@@ -95,7 +103,7 @@ async def test_accepted_rollback_of_one_disk_loses_no_write(start_metadata_clust
 @pytest.mark.parametrize("old_position", [Position(), Position(0, 5)])
 async def test_accepted_disk_is_never_proven_or_confirmed(tmp_path, old_position, later_event):
     """The first position is that of a copy from before etcd's first start."""
-    cluster = start_cluster(tmp_path, server_count=3)
+    cluster = create_metadata_cluster(tmp_path, 3)
     cluster.close()
     server = cluster.servers[0]
     disk = LocalDisk(server.config)
@@ -115,7 +123,7 @@ async def test_accepted_disk_is_never_proven_or_confirmed(tmp_path, old_position
 
 async def test_full_disk_keeps_recording_its_position(tmp_path):
     """No etcd runs, since the files that it creates and deletes change the free space."""
-    cluster = start_cluster(tmp_path, server_count=3)
+    cluster = create_metadata_cluster(tmp_path, 3)
     cluster.close()
     config = cluster.servers[0].config
     disk, directory = LocalDisk(config), config.metadata_directory
@@ -198,7 +206,65 @@ def test_single_server_refuses_a_database_that_has_lost_commits(tmp_path):
         log_path.write_bytes(content)
         server.start()
         wait_until(lambda: not server.is_running(), 60)
-        assert f"delete {get_revision_path(path)}" in server.log_path.read_text()
-        get_revision_path(path).unlink()
+        assert "--accept-rollback" in server.log_path.read_text()
+        accept_rollback(server)
         server.start()
-        server.wait_until_ready()
+        wait_until_sealed(member)
+
+
+def wait_until_sealed(api):
+    def is_sealed():
+        with suppress(OSError):
+            response = api.request("GET", "/v1/model")
+            assert response.status == 503
+            return response.json["detail"] == ROLLBACK_REASON
+
+    wait_until(is_sealed, 120)
+
+
+def test_supervisor_writes_the_seal_that_the_servers_enforce():
+    seal = decode_json(FinalSeal, SEAL_PUTS[keys.FINAL_SEAL])
+    assert seal == FinalSeal(ROLLBACK_REASON)
+    assert encode_final_seal(seal).keys() == SEAL_PUTS.keys()
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_accepted_rollback_reuses_no_version_and_revives_no_member(tmp_path, server_count):
+    def get_copy_directory(server):
+        return tmp_path / "copies" / server.config.address.name
+
+    settings = {"server_count": server_count, "round_seconds": 0.05, "evaluation_timeout": 0}
+    with start_cluster(tmp_path / "source", **settings) as cluster:
+        revoked, member, _ = connect_members(cluster)
+        old_model = member.complete_round()
+        stop_servers(cluster.servers)
+        for server in cluster.servers:
+            ignore = shutil.ignore_patterns("scratch", "metadata-revision-*")
+            shutil.copytree(server.data_directory, get_copy_directory(server), ignore=ignore)
+            server.start()
+        for server in cluster.servers:
+            server.wait_until_ready()
+        last_version = member.complete_round().version
+        run_command(cluster.admin_kit, "member", "revoke", "member-001")
+        stop_servers(cluster.servers)
+        for server in cluster.servers:
+            copy_directory = get_copy_directory(server)
+            if server_count == 1:  # A single server has no evidence outside its data directory.
+                path = get_revision_path(get_sqlite_path(server.config))
+                shutil.copy(path, copy_directory / "metadata")
+            restore_disk(server, copy_directory)
+            shutil.rmtree(copy_directory)
+            assert "It is unchanged" not in accept_rollback(server)
+            server.start()
+        for index in range(server_count):
+            wait_until_sealed(connect_members(cluster, index)[0])
+        assert member.put_update("late", old_model).problem == (503, "unavailable")
+        run_command(None, "backup", "create", tmp_path / "backup", "--sealed", cluster.directory)
+    paths = (tmp_path / "backup", tmp_path / "restored")
+    with restore_cluster(cluster, *paths, restores_access=False) as restored:
+        assert member.request("GET", "/v1/model").status == 503
+        run_command(restored.admin_kit, "member", "confirm")
+        assert revoked.request("GET", "/v1/model").status == 401
+        model = member.fetch_model()
+        assert model.version > last_version
+        assert model.digest == old_model.digest

@@ -4,7 +4,8 @@ from dataclasses import replace
 
 from support.metadata_cluster import connect, retry_until
 
-from layerfair.supervisor.comparison import Outcome, compare_with_peers
+from layerfair.supervisor.comparison import compare_with_peers
+from layerfair.supervisor.comparison_decision import Outcome
 from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.provenance import Provenance
 

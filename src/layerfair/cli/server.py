@@ -24,7 +24,8 @@ def start_server(
         typer.Option(
             "--accept-rollback",
             help="After the disks of all servers were restored together: give up the later "
-            "writes of this stopped server, and exit. Their version numbers are used again.",
+            "writes of this stopped server, and exit. The servers then start sealed, and serve "
+            "only `backup create --sealed`.",
         ),
     ] = False,
     discard_database: Annotated[
@@ -65,7 +66,10 @@ def start_server(
             typer.echo(
                 f"Nothing shows that the disk of {config.address.name} is old. It is unchanged."
             )
-        typer.echo("Do the same on the other servers, and then start all of them.")
+        typer.echo(
+            "Do the same on any other servers, and start all of them. Then run "
+            "`layerfair backup create BACKUP --sealed DEPLOYMENT`, and restore that backup."
+        )
         return
     if discard_database:
         from layerfair.supervisor.file_scrub import mark_database_damaged

@@ -25,6 +25,9 @@ class RevisionRecorder(Protocol):
     async def record_revision(self, revision: int) -> None:
         """Return once no reverted disk can undo `revision` unnoticed, or raise UnavailableError."""
 
+    async def record_on_server(self, server_index: int, revision: int) -> None:
+        """Raise UnavailableError if that server's database is an unverified copy of another."""
+
     async def close(self) -> None: ...
 
 
@@ -33,7 +36,8 @@ class ConfirmedStore(EtcdStore):
 
     The peers are read without a Raft entry. They must have reached the local revision, which
     exposes a member that has lost a write. One that has missed a write is exposed too, since the
-    majority that confirmed the write includes one of them.
+    majority that confirmed the write includes one of them. A peer counts only once its supervisor
+    has recorded the revision, since a Raft snapshot gives it the damage of its source.
 
     `get_peer_store` returns the store of another server's member by that server's index.
     """
@@ -51,8 +55,8 @@ class ConfirmedStore(EtcdStore):
         self._get_peer_store = get_peer_store
         self._recorder = recorder
         self._peer_stores: set[EtcdStore] = set()
-        required_count = get_majority_count(1 + len(peer_indexes)) - 1
-        self._peer_requests = HedgedRequests(peer_indexes, required_count)
+        self._required_count = get_majority_count(1 + len(peer_indexes)) - 1
+        self._peer_requests = HedgedRequests(peer_indexes, self._required_count)
 
     async def read(self, *ranges: Range | str) -> Snapshot:
         requested = normalize_ranges(ranges)
@@ -94,6 +98,7 @@ class ConfirmedStore(EtcdStore):
     ) -> Snapshot:
         """Return the result of `read_local` once enough peers have confirmed and recorded it."""
         local_task, has_mismatch = asyncio.ensure_future(read_local), False
+        equal_indexes = []
 
         async def confirm_on_peer(server_index: int) -> None:
             nonlocal has_mismatch
@@ -102,9 +107,17 @@ class ConfirmedStore(EtcdStore):
                 await peer.apply_committed_entries()
             remote = await peer.read(*ranges)
             local = await asyncio.shield(local_task)
-            if not await self._is_same_history(ranges, local, peer, remote):
-                has_mismatch = True
-                raise UnavailableError(f"etcd at {peer.gateway.url} has other entries")
+            task = asyncio.create_task(
+                self._recorder.record_on_server(server_index, local.revision)
+            )
+            try:
+                if not await self._is_same_history(ranges, local, peer, remote):
+                    has_mismatch = True
+                    raise UnavailableError(f"etcd at {peer.gateway.url} has other entries")
+                equal_indexes.append(server_index)
+                await task
+            finally:
+                discard_task(task)
 
         async def wait_for_hedge_delay() -> None:
             await asyncio.shield(local_task)
@@ -114,12 +127,11 @@ class ConfirmedStore(EtcdStore):
             await self._recorder.record_revision((await asyncio.shield(local_task)).revision)
 
         record_task = asyncio.create_task(record_revision())
-        port_name = "etcd_client_port"
+        is_confirmed = False
         try:
             await self._peer_requests.wait_for_replies(confirm_on_peer, wait_for_hedge_delay)
-            port_name = "supervisor_port"
             await record_task
-            port_name = ""
+            is_confirmed = True
         except UnavailableError as error:
             self._condition.is_comparison_due |= has_mismatch
             await local_task  # Its own error is more specific.
@@ -129,7 +141,10 @@ class ConfirmedStore(EtcdStore):
         finally:
             # The caller's timeout can cancel this before a request to a blocked port fails.
             if local_task.done() and not local_task.cancelled():
-                self._condition.failing_port_name = "" if local_task.exception() else port_name
+                is_compared = len(equal_indexes) >= self._required_count
+                port_name = "supervisor_port" if is_compared else "etcd_client_port"
+                is_peer_failure = not (is_confirmed or local_task.exception())
+                self._condition.failing_port_name = port_name if is_peer_failure else ""
             discard_task(record_task)
             discard_task(local_task)
         return local_task.result()

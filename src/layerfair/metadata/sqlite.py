@@ -69,9 +69,27 @@ def _check_for_lost_commits(path: Path, connection: sqlite3.Connection) -> None:
         raise ConfigurationError(
             f"{path} is at revision {revision}, and had committed revision {saved_revision}: its "
             "write-ahead log was damaged or deleted, or the file is an old copy. Restore a backup "
-            "or, to continue without the lost writes and use their version numbers again, delete "
-            f"{get_revision_path(path)}"
+            "or, to take one from this database without the lost writes, run: "
+            "layerfair server DIRECTORY --accept-rollback"
         )
+
+
+def accept_lost_commits(path: Path, transaction: Transaction) -> bool:
+    """Commit `transaction`, and let the database open. Returns False if it has lost no commit."""
+    try:
+        with closing(
+            sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)
+        ) as connection:
+            (revision,) = connection.execute("SELECT latest FROM revisions").fetchone()
+            if revision >= read_saved_revision(path):
+                return False
+            connection.execute("PRAGMA synchronous = FULL")
+            with connection:
+                _apply_transaction(connection, transaction)
+    except sqlite3.DatabaseError as error:
+        raise ConfigurationError(f"cannot use {path}: {error}; restore a backup") from error
+    save_revision(path, revision)
+    return True
 
 
 class _ConnectionThread:

@@ -70,7 +70,8 @@ async def _check_files(
         return f"{description}, and the database at {applied_index}", True
     # `--accept-rollback` reads this fault from the record.
     await disk.save_fault(disk.copies.find_log_rollback(record, log_end))
-    return None, await asyncio.to_thread(log_end.is_damaged)
+    is_behind = disk.copies.is_behind_last_start(disk.last_entry)
+    return None, is_behind or await asyncio.to_thread(log_end.is_damaged)
 
 
 async def _update_disk_state(
@@ -211,6 +212,10 @@ async def find_disk_fault(
             case Start():
                 disk.is_start_announced = True
                 disk.is_proven = disk.is_proven or decision.has_barrier
+                if record and decision.is_rollback_cancelled:
+                    await disk.save_record(
+                        record.model_copy(update={"is_rollback_accepted": False})
+                    )
                 return None
             case Rejoin():
                 disk.is_proven = True  # After the barrier, no quorum needs its last entries.
@@ -224,6 +229,7 @@ async def find_disk_fault(
                     "start the server again"
                 )
         disk.is_start_announced = decision.is_start_announced
+        has_barrier &= state.is_start_announced and decision.is_start_announced
         if decision.reason:
             wait_log.report(decision.reason)
             ready_time = time.monotonic()

@@ -24,9 +24,13 @@ from layerfair._support.files import replace_file, sync_path
 from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.metadata import Transaction
+from layerfair.metadata.sqlite import accept_lost_commits
 from layerfair.supervisor.disk import DiskRecord, Position, read_record, save_record
 from layerfair.supervisor.etcd_process import get_etcd_directory, has_raft_log
 from layerfair.supervisor.raft_log import LogEnd, read_log_extent
+from layerfair.supervisor.rollback_seal import SEAL_PUTS
+from layerfair.supervisor.stores import get_sqlite_path
 
 _MEMORY_ROOT = Path("/dev/shm")
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
@@ -47,6 +51,8 @@ class _PositionFile(BaseModel):
     """A committed entry that the Raft log holds durably."""
     log_term: int = 0
     """The term of such an entry. An old log can be longer, with entries that were overwritten."""
+    start_entry: tuple[int, int] = (0, 0)
+    """The term and index of the log's end when etcd started, until the position is saved again."""
 
 
 def _read_boot_id() -> str:
@@ -94,14 +100,14 @@ class PositionCopies:
         self._memory_error: str | None = None
         self._memory_lock = threading.Lock()
 
-    def resume_recording(self, record: DiskRecord) -> None:
+    def resume_recording(self, record: DiskRecord, last_entry: tuple[int, int] = (0, 0)) -> None:
         """Record that the checked disk is current, and keep the evidence about its log."""
         entries = self._list_log_indexes(record)
         self._log_index = max((index for _, index, _ in entries), default=0)
         self._log_term = max((term for _, _, term in entries), default=0)
         # A starting etcd truncates its log, and on a full disk may not preallocate it again.
-        copy = self._create_copy(record.position).model_copy(update={"log_extent": ("", 0)})
-        self._save_copy(copy)
+        fields = {"log_extent": ("", 0), "start_entry": last_entry}
+        self._save_copy(self._create_copy(record.position).model_copy(update=fields))
         with suppress(OSError):  # After an accepted rollback, the file had a later position.
             sync_path(self.directory_path)
 
@@ -154,6 +160,14 @@ class PositionCopies:
                     f"and {path} has recorded entry {log_index} and term {log_term}"
                 )
         return None
+
+    def is_behind_last_start(self, last_entry: tuple[int, int]) -> bool:
+        """After a reboot and a confirmation, no recorded index covers the log's last entries.
+
+        This is no fault, since a leader may have overwritten entries that were never committed.
+        """
+        copy = self._read_memory_copy()
+        return bool(copy and last_entry < copy.start_entry)
 
     def is_proven(
         self, record: DiskRecord, is_log_suspect: bool = False, has_cluster_run: bool = False
@@ -239,9 +253,9 @@ def describe_recovery(server_directory: Path, fault: str) -> str:
     if not _LOCAL_ROLLBACK_PATTERN.match(fault):
         return advice
     return (
-        f"{advice}. If the disks of all servers were restored together, stop each server, and give "
-        f"up the later writes with: layerfair server {shlex.quote(str(server_directory))} "
-        "--accept-rollback"
+        f"{advice}. If the disks of all servers were restored together, restore a backup. To take "
+        "one from these disks, without the later writes, stop each server and run: "
+        f"layerfair server {shlex.quote(str(server_directory))} --accept-rollback"
     )
 
 
@@ -257,11 +271,14 @@ def accept_disk_rollback(config: ServerConfig) -> bool:
     """Return False if the disk is not known to be old. The caller holds the data directory's lock.
 
     The disk stays unproven, and a peer with a later position still stops it. The copies keep their
-    evidence until etcd starts, in case the data directory is restored again.
+    evidence until etcd starts, in case the data directory is restored again. See `rollback_seal`.
     """
-    record = _read_member_record(config)
-    if (owner_id := config.metadata_directory.stat().st_uid) != os.geteuid():
+    directory = config.metadata_directory
+    if directory.exists() and (owner_id := directory.stat().st_uid) != os.geteuid():
         raise ConfigurationError(f"run this command as the server's user, whose ID is {owner_id}")
+    if len(config.servers) == 1:
+        return accept_lost_commits(get_sqlite_path(config), Transaction(puts=SEAL_PUTS))
+    record = _read_member_record(config)
     if record.fault and not _LOCAL_ROLLBACK_PATTERN.match(record.fault):
         raise ConfigurationError(
             f"cannot use {config.data_directory}, because {record.fault}; "

@@ -4,7 +4,7 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
 from typing import Literal
 
@@ -30,6 +30,7 @@ from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
 from layerfair.supervisor.address_hints import read_address_hints
+from layerfair.supervisor.content_digest import ContentDigest
 from layerfair.supervisor.disk import DiskRecord
 from layerfair.supervisor.etcd_process import get_peer_listen_port, has_raft_log
 from layerfair.supervisor.etcd_versions import PeerVersions, parse_version
@@ -102,6 +103,7 @@ class PeerReport(_PeerMessage):
     """The peers that `save_unproven_peers` has stored durably."""
     has_reached_quorum: bool = False
     """The running etcd process has answered a read, even if its database is unverified."""
+    content_digest: ContentDigest | None = None
 
     @property
     def has_usable_disk(self) -> bool:
@@ -254,6 +256,12 @@ class Peers:
         reports = {report.server_name: report for report in replies if report is not None}
         self.unreachable_names = tuple(s.name for s in self.list_others() if s.name not in reports)
         return reports
+
+    async def fetch_named_reports(self, names: Collection[str]) -> dict[str, PeerReport]:
+        """Like `fetch_reports`, without waiting for the peers that `names` omits."""
+        servers = (server for server in self.servers if server.name in names)
+        replies = await gather_or_cancel(map(self._fetch_report, servers))
+        return {report.server_name: report for report in replies if report is not None}
 
     def _list_newer_hints(self) -> list[ServerAddress]:
         return [

@@ -14,6 +14,7 @@ from layerfair._support.checksummed_json import add_checksum, read_json_file
 from layerfair._support.files import replace_file
 from layerfair.config import ServerConfig
 from layerfair.supervisor.etcd_process import get_database_path
+from layerfair.supervisor.stores import read_database_inode
 
 
 class _ProvenanceFile(BaseModel):
@@ -26,6 +27,9 @@ class Provenance:
     """Create it, and save it, before etcd starts. Its file is discarded with the database."""
 
     def __init__(self, config: ServerConfig) -> None:
+        self.acceptance_path = config.metadata_directory / "accept-database.marker"
+        """The operator creates this file to accept a copy that nothing else can verify."""
+        self._config = config
         self._database_path = get_database_path(config)
         self._path = config.metadata_directory / "provenance-v1.json"
         self._state = _ProvenanceFile()
@@ -43,9 +47,7 @@ class Provenance:
         return self._state.dissenter_names
 
     def read_inode(self) -> int | None:
-        with suppress(OSError):
-            return self._database_path.stat().st_ino
-        return None
+        return read_database_inode(self._config)
 
     def is_copy(self) -> bool:
         """Return whether a snapshot may have supplied the database, and nothing has checked it.

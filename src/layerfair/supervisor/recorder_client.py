@@ -6,6 +6,8 @@ Every quorum then includes a server that either has the revision, or knows that 
 import asyncio
 import ssl
 from collections.abc import Callable, Sequence
+from functools import partial
+from http import HTTPStatus
 
 import aiohttp
 
@@ -38,28 +40,43 @@ class RecorderClient:
         )
         self._requests = Batcher(self._record_batch, _MAX_BATCH_SIZE)
         self._recorded_revision = 0
+        self._server_requests = {
+            index: Batcher(partial(self._record_server_batch, index), _MAX_BATCH_SIZE)
+            for index in server_indexes
+        }
+        self._server_revisions = dict.fromkeys(server_indexes, 0)
         self._session: aiohttp.ClientSession | None = None
 
     async def record_revision(self, revision: int) -> None:
         if revision > self._recorded_revision:
             await self._requests.submit(revision)
 
+    async def record_on_server(self, server_index: int, revision: int) -> None:
+        if revision > self._server_revisions[server_index]:
+            await self._server_requests[server_index].submit(revision)
+
     async def close(self) -> None:
-        self._requests.cancel()
+        for requests in (self._requests, *self._server_requests.values()):
+            requests.cancel()
         if self._session is not None:
             await self._session.close()
+
+    async def _record_server_batch(self, server_index: int, revisions: Sequence[int]) -> list[None]:
+        if (revision := max(revisions)) > self._server_revisions[server_index]:
+            await self._send_request(server_index, revision)
+            self._server_revisions[server_index] = revision
+        return [None] * len(revisions)
 
     async def _record_batch(self, revisions: Sequence[int]) -> list[None]:
         if (revision := max(revisions)) > self._recorded_revision:
             await self._supervisors.wait_for_replies(
-                lambda index: self._send_request(index, revision),
+                lambda index: self.record_on_server(index, revision),
                 lambda: asyncio.sleep(HEDGE_DELAY_SECONDS),
             )
             self._recorded_revision = revision
         return [None] * len(revisions)
 
     async def _send_request(self, server_index: int, revision: int) -> None:
-        """An earlier release records nothing, and answers with its report."""
         if self._session is None:  # A session can only be created inside the event loop.
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(keepalive_timeout=KEEPALIVE_SECONDS),
@@ -74,5 +91,6 @@ class RecorderClient:
                 await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"{failure}: {str(error) or 'timeout'}") from error
-        if not response.ok:
+        # A release before 0.4 records nothing, and answers 200 with its report.
+        if response.status != HTTPStatus.NO_CONTENT:
             raise UnavailableError(f"{failure}: HTTP status {response.status}")

@@ -16,7 +16,9 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import Range
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
-from layerfair.supervisor.comparison import Comparison, Outcome, compare_with_peers
+from layerfair.supervisor.comparison import compare_with_peers
+from layerfair.supervisor.comparison_decision import Comparison, Outcome
+from layerfair.supervisor.content_digest import DigestTracker
 from layerfair.supervisor.etcd_cluster import commit_barrier
 from layerfair.supervisor.file_scrub import DatabaseCheck, find_damaged_file
 from layerfair.supervisor.leadership import EtcdLeadership
@@ -32,6 +34,7 @@ MAX_UNCOMPARED_SECONDS = 5 * SCRUB_INTERVAL_SECONDS
 MAX_FIRST_FILE_SCRUB_SECONDS = 600.0
 MIN_MISMATCH_COUNT = 2
 """Hashes can also differ briefly during a compaction."""
+QUIET_VERIFICATION_COUNT = 10
 CORRUPTION = "the etcd database is corrupt"
 OUTVOTED = "the etcd database differs from that of a majority of servers"
 
@@ -61,14 +64,22 @@ class Scrubber:
         self.provenance = provenance
         self.first_verified = asyncio.Event()
         self.has_reached_quorum = False
-        condition.is_blocked, condition.problem = True, ""
+        self.digests = DigestTracker(config, store)
+        self._is_digest_due = True
+        self._unverified_count = 0
+        condition.is_blocked, condition.verified_inode, condition.problem = True, 0, ""
+
+    def is_unverified_copy(self) -> bool:
+        """Such a database may have the damage of its source, so it confirms no peer's result."""
+        inode = self.provenance.read_inode()
+        return inode != self._condition.verified_inode and self.provenance.is_copy()
 
     async def wait_for_corruption(self) -> Comparison:
         """Return once other servers have shown that the local database is damaged."""
         mismatch_count, agreed_at = 0, time.monotonic()
         while True:
             self._condition.is_comparison_due = False
-            comparison = await self._compare_databases()
+            inode, comparison = await self._compare_databases()
             outcome, is_new = comparison.outcome, not self.first_verified.is_set()
             is_mismatch = outcome in (Outcome.DISPUTED, Outcome.OUTVOTED)
             mismatch_count = mismatch_count + 1 if is_mismatch else 0
@@ -76,24 +87,81 @@ class Scrubber:
             if outcome is Outcome.CORRUPT or (outcome is Outcome.OUTVOTED and is_confirmed):
                 self._set_state("disputed", CORRUPTION if outcome is Outcome.CORRUPT else OUTVOTED)
                 return comparison
+            uncompared_seconds = time.monotonic() - agreed_at
             if outcome is Outcome.AGREED or (outcome is Outcome.PARTLY_AGREED and is_new):
-                self.provenance.set_dissenters(())
-                self._set_state("verified", None)
+                await self._accept_database(inode, comparison.is_content_verified)
             elif is_confirmed:
-                self._condition.is_blocked = True
-                self.provenance.set_dissenters(comparison.differing_names)
-                problem = await self._describe_dispute(comparison.differing_names)
-                self._set_state("unverified" if is_new else "disputed", problem)
-                await self._yield_leadership(comparison.better_name if is_new else None)
-            elif not is_new and time.monotonic() - agreed_at > MAX_UNCOMPARED_SECONDS:
+                await self._enter_dispute(comparison, is_new)
+            elif outcome is Outcome.UNVERIFIED_COPY and inode != self._condition.verified_inode:
+                await self._wait_as_unverified_copy()
+                continue
+            elif not is_new and uncompared_seconds > MAX_UNCOMPARED_SECONDS:
                 self._set_problem("database", "the etcd database cannot be compared with a peer's")
             await asyncio.to_thread(self.provenance.save_changes)
             if outcome is Outcome.AGREED:
                 agreed_at = time.monotonic()
                 await self._wait_until_comparison_due()
+            elif is_confirmed:
+                await self._wait_for_mismatched_peers(mismatch_count)
             else:
-                is_urgent = (is_new or is_mismatch) and not is_confirmed
-                await asyncio.sleep(RETRY_DELAY_SECONDS if is_urgent else RECHECK_SECONDS)
+                await asyncio.sleep(
+                    RETRY_DELAY_SECONDS if is_new or is_mismatch else RECHECK_SECONDS
+                )
+
+    async def _accept_database(self, inode: int, is_content_verified: bool) -> None:
+        self._is_digest_due |= inode != self._condition.verified_inode
+        self._condition.verified_inode, self._unverified_count = inode, 0
+        self.provenance.set_dissenters(())
+        self._set_state("verified", None)
+        if is_content_verified and (self._is_digest_due or not self.digests.read_digest()):
+            with suppress(UnavailableError, OSError):
+                await self.digests.recompute_digest(inode)
+                self._is_digest_due = False
+        with suppress(OSError):
+            await asyncio.to_thread(self.provenance.acceptance_path.unlink)
+
+    async def _enter_dispute(self, comparison: Comparison, is_new: bool) -> None:
+        self._condition.is_blocked = True
+        self.provenance.set_dissenters(comparison.differing_names)
+        problem = await self._describe_dispute(comparison.differing_names)
+        self._set_state("unverified" if is_new else "disputed", problem)
+        await self._yield_leadership(comparison.better_name if is_new else None)
+
+    async def _wait_as_unverified_copy(self) -> None:
+        """The first attempts name no problem, since the other servers may still be starting."""
+        self._unverified_count += 1
+        if self._unverified_count <= QUIET_VERIFICATION_COUNT:
+            self._set_state("unverified", None)
+            await asyncio.sleep(RETRY_DELAY_SECONDS * self._unverified_count)
+            return
+        self._set_state(
+            "unverified",
+            "the etcd database is a copy of a peer's, and neither an independent database nor a "
+            "digest of the written keys confirms it. Start the absent servers. If none can return, "
+            "restore a backup or, to accept a database that may be damaged, run on this machine: "
+            f"touch {shlex.quote(str(self.provenance.acceptance_path))}",
+        )
+        await asyncio.sleep(RECHECK_SECONDS)
+
+    async def _wait_for_mismatched_peers(self, mismatch_count: int) -> None:
+        """Wait exponentially longer while all are absent, since each comparison adds Raft entries.
+
+        After 5,000 entries, a snapshot would overwrite the intact database of an absent server.
+        """
+        deadline = time.monotonic() + RECHECK_SECONDS * 2 ** min(mismatch_count, 16)
+        names, known_states = self.provenance.dissenter_names, None
+        with suppress(OSError):
+            while time.monotonic() < deadline:
+                await asyncio.sleep(RECHECK_SECONDS)
+                reports = await self._peers.fetch_reports()
+                states = {n: (r.is_voting, r.database_state) for n, r in reports.items()}
+                if (
+                    any(name in reports or self._peers.is_known_empty(name) for name in names)
+                    or known_states not in (None, states)
+                    or await self.file_check.is_check_due()
+                ):
+                    return
+                known_states = states
 
     async def wait_for_damaged_file(self, get_log_index: Callable[[], int]) -> str:
         """Return a description of a file from which etcd could not restart."""
@@ -149,10 +217,12 @@ class Scrubber:
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     async def _wait_until_comparison_due(self) -> None:
-        """Return after the scrub interval, or earlier after a mismatch or for a new file."""
+        """Return after the scrub interval, or earlier for a mismatch, a new file or no digest."""
         deadline = time.monotonic() + SCRUB_INTERVAL_SECONDS
         while True:
             await sleep_until_tick(POLL_INTERVAL_SECONDS)
+            if not self.digests.read_digest():
+                deadline = min(deadline, time.monotonic() + RECHECK_SECONDS)
             is_new_file = self.file_check.is_malformed() is None
             if is_new_file or self._condition.is_comparison_due or time.monotonic() >= deadline:
                 return
@@ -165,26 +235,34 @@ class Scrubber:
                     return voter.name
         return None
 
-    async def _compare_databases(self) -> Comparison:
-        check = self.file_check
+    async def _compare_databases(self) -> tuple[int, Comparison]:
+        """Return the inode of the compared file, and the result."""
+        check, inode = self.file_check, 0
         try:
             await self._store.read()
             self.has_reached_quorum = True
             if await check.is_check_due() and await check.check_file():
-                return Comparison(Outcome.CORRUPT)
-            inode, is_trusted = self.provenance.read_inode(), self.database_state == "verified"
+                return inode, Comparison(Outcome.CORRUPT)
+            inode = self.provenance.read_inode() or 0
             result = await compare_with_peers(
-                self._config.address, self._store, self._peers, self.provenance, is_trusted
+                self._config.address,
+                self._store,
+                self._peers,
+                self.provenance,
+                self.database_state == "verified",
+                self.digests.read_digest(),
             )
             # A snapshot may have arrived meanwhile, or a peer may have this file's damage.
             is_suspect = result.differing_names or check.is_malformed() is None
             if is_suspect and await check.check_file():
-                return Comparison(Outcome.CORRUPT)
+                return inode, Comparison(Outcome.CORRUPT)
         except (UnavailableError, OSError):
-            return Comparison(Outcome.UNKNOWN)
+            return inode, Comparison(Outcome.UNKNOWN)
+        if inode != self.provenance.read_inode():
+            return inode, Comparison(Outcome.UNKNOWN)
         if result.is_independent:
             self.provenance.set_independent_inode(inode)
-        return result
+        return inode, result
 
     async def _describe_dispute(self, names: tuple[str, ...]) -> str:
         key_count: object = "an unknown number of"
@@ -210,6 +288,8 @@ class Scrubber:
         self._set_problem("database", problem)
         if state == "verified":
             self.first_verified.set()
+        else:
+            self._condition.verified_inode = 0
 
     def _set_problem(self, subject: str, problem: str | None) -> None:
         if problem and problem != self._problems.get(subject):

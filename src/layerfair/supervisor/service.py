@@ -26,7 +26,7 @@ from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor import disk, etcd_cluster
 from layerfair.supervisor.activation import wait_for_cluster
 from layerfair.supervisor.child_sockets import reset_accepted_connections
-from layerfair.supervisor.comparison import Outcome
+from layerfair.supervisor.comparison_decision import Outcome
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.disk_check import find_disk_fault
 from layerfair.supervisor.etcd_process import (
@@ -48,6 +48,7 @@ from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
 from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.quota import QuotaMaintainer
 from layerfair.supervisor.rejoin import add_learner, announce_address, promote_learner
+from layerfair.supervisor.rollback_seal import seal_after_rollback
 from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
 from layerfair.supervisor.standalone import wait_for_database, watch_database
 from layerfair.supervisor.stores import open_confirmed_store, open_local_etcd
@@ -127,12 +128,18 @@ class _Supervisor:
             is_start_announced=self._disk.is_start_announced,
             marked_peer_names=self._disk.marked_peer_names,
             has_reached_quorum=scrubber.has_reached_quorum if scrubber else False,
+            content_digest=scrubber.digests.read_digest() if scrubber else None,
         )
 
     async def record_revision(self, revision: int) -> None:
-        if self._log_recorder is None:
+        if self._log_recorder is None or (scrubber := self._scrubber) is None:
             raise UnavailableError("etcd is not running")
+        record = self._disk.record
+        if record and record.is_rollback_accepted and not scrubber.first_verified.is_set():
+            raise UnavailableError("the disk is an old copy, and the cluster is not sealed yet")
         await self._log_recorder.record_revision(revision)
+        if scrubber.is_unverified_copy():
+            raise UnavailableError("the etcd database is an unverified copy")
 
     async def run(self) -> NoReturn:
         restart_count = 0
@@ -188,7 +195,8 @@ class _Supervisor:
 
         # Otherwise only its first quorum, which includes the latest log, proves the disk.
         if self._disk.is_proven or record.is_rollback_accepted:
-            await asyncio.to_thread(self._disk.copies.resume_recording, record)
+            last_entry = (0, 0) if fault else self._disk.last_entry
+            await asyncio.to_thread(self._disk.copies.resume_recording, record, last_entry)
             self._disk.is_proven = True
         self._condition.is_blocked = True
         await asyncio.to_thread(save_disk_version, config, version)
@@ -216,7 +224,8 @@ class _Supervisor:
         self._scrubber, self._log_recorder = scrubber, log_recorder
         tasks = [
             asyncio.create_task(self._maintain_member(store, record, scrubber)),
-            asyncio.create_task(self._scrub_database(scrubber)),
+            asyncio.create_task(self._scrub_database(store, record, scrubber)),
+            asyncio.create_task(scrubber.digests.run()),
             asyncio.create_task(self._scrub_files(scrubber)),
             asyncio.create_task(QuotaMaintainer(store, self._config).run()),
             asyncio.create_task(self._poll_peers()),
@@ -251,7 +260,7 @@ class _Supervisor:
             await sleep_until_tick(PEER_POLL_INTERVAL_SECONDS)
             with suppress(OSError):  # A full disk cannot store a new address.
                 for report in (await self._peers.fetch_reports()).values():
-                    if self._config.address.name in report.dissenter_names:
+                    if report.dissenter_names:  # It may differ from this database, or be its copy.
                         self._condition.is_comparison_due = True
 
     async def _announce_through_peers(self, record: DiskRecord, scrubber: Scrubber) -> None:
@@ -287,8 +296,12 @@ class _Supervisor:
                     logger.warning("etcd will be restarted, to disconnect a replaced machine")
                     return await asyncio.sleep(config.server_index * RESTART_SPACING_SECONDS)
 
-    async def _scrub_database(self, scrubber: Scrubber) -> None:
+    async def _scrub_database(
+        self, store: EtcdStore, record: DiskRecord, scrubber: Scrubber
+    ) -> None:
         """Return once the database is known to be damaged, and etcd should be stopped."""
+        if record.is_rollback_accepted:
+            await seal_after_rollback(store)
         comparison = await scrubber.wait_for_corruption()
         self._damage = CORRUPTION
         self._has_served_damage |= scrubber.first_verified.is_set()
@@ -402,6 +415,7 @@ class _Supervisor:
                     await self._disk.save_record(record)
                 if is_due:
                     raft_term, advanced_at = status.get("raftTerm"), time.monotonic()
+                if is_due and not self._condition.is_blocked:  # A retry would add Raft entries.
                     if await etcd_cluster.publish_position(
                         confirmed_store, state, record, self._peers.is_migrated()
                     ):

@@ -80,7 +80,7 @@ class ProbeResults:
 
     quorum: QuorumView | None = None
     has_barrier: bool = False
-    """The other servers have committed an entry since this server checked its disk."""
+    """The peers have committed an entry just now, or since this server announced its start."""
     committed_entries: Mapping[str, LogEntry | None] | None = None
     """The last committed entry of each voter, or None for one that did not answer."""
 
@@ -89,6 +89,8 @@ class ProbeResults:
 class Start:
     has_barrier: bool = False
     """A quorum without this member holds every committed write, which proves the disk."""
+    is_rollback_cancelled: bool = False
+    """The other servers have kept the later writes, so the accepted disk need not seal them."""
 
 
 @dataclass(frozen=True)
@@ -126,7 +128,7 @@ def decide_start(
 ) -> Decision:
     """`elapsed_seconds` counts from the latest `Wait` with a reason, or from the first call."""
     if results.quorum:
-        return _decide_with_quorum(disk, results.quorum)
+        return _decide_with_quorum(disk, reports, results.quorum)
     if suspected_fault := _find_suspected_fault(disk, reports):
         recovery = describe_recovery(disk.server_directory, suspected_fault)
         return Wait(f"{suspected_fault}; {recovery}")
@@ -144,7 +146,7 @@ def decide_start(
         timeout = timeouts.barrier_seconds
     # An earlier announcement would stop the confirmed disks for which this server waits.
     if elapsed_seconds < timeout:
-        return Wait()
+        return Wait(is_start_announced=results.has_barrier)
     if _needs_announcement(disk):
         return Wait(is_start_announced=True)
     return Start(results.has_barrier)
@@ -169,7 +171,9 @@ def _may_have_quorum(disk: DiskState, reports: Iterable[PeerReport]) -> bool:
     return sum(report.is_voting for report in reports) >= disk.majority_count
 
 
-def _decide_with_quorum(disk: DiskState, quorum: QuorumView) -> Start | Rejoin | Exit:
+def _decide_with_quorum(
+    disk: DiskState, reports: Iterable[PeerReport], quorum: QuorumView
+) -> Decision:
     """After the barrier, a rollback that is too recent for any peer's record loses no write."""
     record = disk.record
     if record and quorum.position < record.observed_positions.get(disk.server_name, Position()):
@@ -178,7 +182,13 @@ def _decide_with_quorum(disk: DiskState, quorum: QuorumView) -> Start | Rejoin |
         _find_quorum_fault(record, disk.has_raft_log, quorum) if record else None
     )
     reason = "; ".join(filter(None, [fault, disk.database_damage or disk.defect]))
-    return Rejoin(reason) if reason else Start(has_barrier=True)
+    if reason:
+        return Rejoin(reason)
+    if _needs_announcement(disk):
+        return Wait(is_start_announced=True)
+    has_accepted_peer = any(item.record and item.record.is_rollback_accepted for item in reports)
+    is_accepted = record is not None and record.is_rollback_accepted
+    return Start(has_barrier=True, is_rollback_cancelled=is_accepted and not has_accepted_peer)
 
 
 def _find_quorum_fault(record: DiskRecord, has_raft_log: bool, quorum: QuorumView) -> str | None:
@@ -364,6 +374,7 @@ def _describe_unaware_peers(disk: DiskState, reports: Collection[PeerReport]) ->
         for report in _list_waiting_unproven_peers(reports)
         if not report.is_start_announced
         and report.marked_peer_names is not None
+        and disk.server_name not in report.unreachable_names  # See `_describe_blocked_link`.
         and disk.server_name not in report.marked_peer_names
     ]
     if not names:
@@ -383,7 +394,8 @@ def _has_quorum_without_disk(disk: DiskState, reports: Iterable[PeerReport]) -> 
 def _needs_announcement(disk: DiskState) -> bool:
     """A pause or a stalled disk can outdate the reports.
 
-    So a start that depends on the peers is announced first, and decided on reports that were
-    requested after the announcement.
+    So a start that depends on the peers is announced first, and decided on reports and a barrier
+    that were requested after the announcement. Until then, a reverted peer may start because it
+    counts on this member not to vote.
     """
     return not disk.is_start_announced and (disk.is_confirmed or not disk.is_proven)

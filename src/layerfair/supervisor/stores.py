@@ -12,17 +12,33 @@ from layerfair.metadata.confirmed import ConfirmedStore
 from layerfair.metadata.etcd import AppliedStateReader, EtcdStore
 from layerfair.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway, Json
 from layerfair.metadata.sqlite import SqliteStore
+from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.recorder_client import RecorderClient
 from layerfair.tls.contexts import create_peer_client_context
 
 _LOOPBACK_BY_WILDCARD = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 
+def read_database_inode(config: ServerConfig) -> int | None:
+    """A Raft snapshot and a defragmentation replace the file."""
+    return _read_inode(get_database_path(config))
+
+
+def _read_inode(path: Path) -> int | None:
+    try:
+        return path.stat().st_ino
+    except OSError:
+        return None
+
+
 class _GuardedGateway(EtcdGateway):
     """Refuses to use keys while the supervisor has not verified the member's database."""
 
-    def __init__(self, url: str, context: ssl.SSLContext, condition: MetadataCondition) -> None:
+    def __init__(
+        self, url: str, context: ssl.SSLContext, condition: MetadataCondition, database_path: Path
+    ) -> None:
         super().__init__(url, context)
+        self._database_path = database_path
         self._condition = condition
 
     async def call(self, path: str, body: Json, timeout: float = REQUEST_TIMEOUT_SECONDS) -> Json:
@@ -32,7 +48,9 @@ class _GuardedGateway(EtcdGateway):
         return reply
 
     def _check_condition(self, path: str) -> None:
-        if self._condition.is_blocked and path.startswith("kv/"):
+        inode = self._condition.verified_inode
+        is_replaced = inode and inode != _read_inode(self._database_path)
+        if (self._condition.is_blocked or is_replaced) and path.startswith("kv/"):
             raise UnavailableError("no other server has confirmed this server's metadata")
 
 
@@ -79,7 +97,9 @@ def open_confirmed_store(config: ServerConfig, condition: MetadataCondition) -> 
     # Each server prefers its successors, which spreads the load.
     server_count = len(config.servers)
     peer_indexes = [(config.server_index + i) % server_count for i in range(1, server_count)]
-    gateway = _GuardedGateway(_get_local_etcd_url(config), local_context, condition)
+    gateway = _GuardedGateway(
+        _get_local_etcd_url(config), local_context, condition, get_database_path(config)
+    )
     recorder = RecorderClient(config, [config.server_index, *peer_indexes], locate_supervisor)
     return ConfirmedStore(gateway, condition, peer_indexes, get_peer_store, recorder)
 

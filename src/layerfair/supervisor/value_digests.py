@@ -5,24 +5,20 @@ comparison shows which of two databases is damaged, however many copies the dama
 """
 
 import asyncio
-from base64 import b64decode, b64encode
-from collections.abc import AsyncIterator
 from contextlib import suppress
-from dataclasses import dataclass
 
 from pydantic import BaseModel, ValidationError
-from xxhash import xxh3_64_hexdigest
 
 from layerfair._support.concurrency import sleep_until_tick
 from layerfair._support.quorum import get_majority_count
 from layerfair.errors import UnavailableError
 from layerfair.metadata import MAX_TRANSACTION_BYTES, CorruptValueError, Transaction
 from layerfair.metadata.checksums import verify_entry
-from layerfair.metadata.etcd import LARGE_READ_TIMEOUT_SECONDS, EtcdStore
+from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor.peers import Peers
+from layerfair.supervisor.stored_entries import StoredEntry, scan_entries
 
 DIGESTS_KEY = "cluster/value-digests"
-_PAGE_KEY_COUNT = 1000
 _POLL_INTERVAL_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 10.0
 
@@ -33,38 +29,11 @@ class _ValueDigests(BaseModel):
     digests: frozenset[str]
 
 
-@dataclass(frozen=True)
-class _StoredEntry:
-    key: bytes
-    value: bytes
-    revision: int
-
-    def compute_digest(self) -> str | None:
-        """Return None if the value has a checksum. Raises CorruptValueError if that is wrong."""
-        if verify_entry(self.key, self.value)[1] != self.value:
-            return None
-        return xxh3_64_hexdigest(b"%b\0%b" % (self.key, self.value), self.revision)[:8]
-
-
-async def _scan_entries(store: EtcdStore, revision: int = 0) -> AsyncIterator[_StoredEntry]:
-    """Read in pages, since decoding one large reply would delay this process's heartbeats."""
-    start_key = b"\0"
-    while True:
-        body = {"key": b64encode(start_key).decode(), "range_end": "AA==", "serializable": True}
-        reply = await store.gateway.call(
-            "kv/range",
-            body | {"limit": _PAGE_KEY_COUNT, "revision": revision},
-            LARGE_READ_TIMEOUT_SECONDS,
-        )
-        for entry in reply.get("kvs", ()):
-            key = b64decode(entry["key"])
-            yield _StoredEntry(
-                key, b64decode(entry.get("value", "")), int(entry.get("mod_revision", 0))
-            )
-        # A damaged key must not move the scan backward.
-        if not reply.get("more") or key < start_key:
-            return
-        start_key = key + b"\0"
+def _compute_digest(entry: StoredEntry) -> str | None:
+    """Return None if the value has a checksum. Raises CorruptValueError if that is wrong."""
+    if verify_entry(entry.key, entry.value)[1] != entry.value:
+        return None
+    return f"{entry.compute_hash():016x}"[:8]
 
 
 async def list_corrupt_keys(store: EtcdStore) -> set[bytes]:
@@ -73,9 +42,9 @@ async def list_corrupt_keys(store: EtcdStore) -> set[bytes]:
     with suppress(CorruptValueError, ValidationError):  # The scan reports this value too.
         if stored := (await store.read(DIGESTS_KEY)).get(DIGESTS_KEY):
             known = _ValueDigests.model_validate_json(stored.value)
-    async for entry in _scan_entries(store):
+    async for entry in scan_entries(store):
         try:
-            digest = entry.compute_digest()
+            digest = _compute_digest(entry)
         except CorruptValueError:
             corrupt_keys.add(entry.key)
             continue
@@ -86,7 +55,7 @@ async def list_corrupt_keys(store: EtcdStore) -> set[bytes]:
 
 async def _compute_digests(store: EtcdStore, revision: int) -> _ValueDigests:
     await store.read()  # The member has then applied `revision`.
-    digests = [entry.compute_digest() async for entry in _scan_entries(store, revision)]
+    digests = [_compute_digest(entry) async for entry in scan_entries(store, revision)]
     return _ValueDigests(revision=revision, digests=frozenset(filter(None, digests)))
 
 
