@@ -1,0 +1,81 @@
+"""No interleaving within the failure model lets `decide_start` lose an acknowledged write."""
+
+import os
+
+import pytest
+from support import start_model
+from support.start_model import Bounds, StartModel
+
+from layerfair.supervisor import start_decision
+from layerfair.supervisor.start_decision import Start
+
+BOUNDS = [
+    Bounds(3, "write outage confirm partition"),
+    Bounds(3, "outage stall write outage"),
+    Bounds(3, "write outage confirm outage", is_symmetry_assumed=True),
+    Bounds(5, "write outage", is_symmetry_assumed=True),
+]
+if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md has their durations.
+    BOUNDS += [
+        Bounds(3, "write outage confirm outage"),
+        Bounds(3, "write outage partition confirm partition"),
+        Bounds(3, "write outage stall confirm partition"),
+        Bounds(3, "outage write read outage confirm partition", is_symmetry_assumed=True),
+        Bounds(3, "any any any any", is_symmetry_assumed=True),
+        Bounds(5, "write outage confirm partition", is_symmetry_assumed=True),
+    ]
+
+
+def find_lost_write(*arguments, **options):
+    return StartModel(Bounds(*arguments, **options)).find_lost_write().lost_write_trace
+
+
+@pytest.mark.parametrize("bounds", BOUNDS, ids=lambda item: f"{item.server_count} {item.schedule}")
+def test_no_acknowledged_write_is_lost(bounds):
+    result = StartModel(bounds).find_lost_write()
+    assert result.lost_write_trace is None
+    assert result.state_count > 10_000
+
+
+@pytest.mark.parametrize(
+    ("function_name", "planted_result", "server_count", "schedule"),
+    [
+        ("_is_outranked", False, 3, "write outage"),
+        ("_has_latest_log", True, 3, "write outage"),
+        ("_describe_missing_disks", None, 3, "write outage partition"),
+        ("_describe_unproven_voters", None, 3, "write outage confirm"),
+        ("_describe_marked_peers", None, 3, "write outage confirm partition"),
+        ("_describe_unaware_peers", None, 3, "write outage partition confirm partition"),
+        ("_needs_announcement", False, 3, "outage stall write outage"),
+        ("_get_rank", (True, (0, 0), ""), 5, "write outage"),
+    ],
+)
+def test_planted_bug_is_found(monkeypatch, function_name, planted_result, server_count, schedule):
+    monkeypatch.setattr(start_decision, function_name, lambda *arguments: planted_result)
+    assert find_lost_write(server_count, schedule, is_symmetry_assumed=True)
+
+
+def test_start_that_records_no_log_end_loses_a_write(monkeypatch):
+    resume_recording = start_model.resume_recording
+    monkeypatch.setattr(
+        start_model,
+        "resume_recording",
+        lambda item: resume_recording(item).update(start_entry=(0, 0)),
+    )
+    assert find_lost_write(3, "write outage confirm outage", is_symmetry_assumed=True)
+
+
+def test_running_peer_with_every_write_cannot_prove_a_rebooted_disk(monkeypatch):
+    def decide_or_trust_peer(disk, reports, *arguments):
+        entries = [r.last_entry for r in reports if r.is_voting and r.is_disk_proven]
+        is_trusted = not disk.fault and (2, 2) in entries  # The entry of the only write.
+        return Start() if is_trusted else decide_start(disk, reports, *arguments)
+
+    decide_start = start_decision.decide_start
+    monkeypatch.setattr(start_decision, "decide_start", decide_or_trust_peer)
+    assert find_lost_write(3, "write outage")
+
+
+@pytest.mark.parametrize("fault", ["may_revert_memory", "may_confirm_reverted_disk"])
+def test_fault_outside_the_failure_model_loses_a_write(fault):
+    assert find_lost_write(3, "write outage confirm", **{fault: True})
