@@ -25,6 +25,7 @@ Only the chosen ones were built.
 | A sealed deployment's newer data | Accepting its administrators, who may have been revoked since. | The authority's signature, for the backup routes only. |
 | A repeated restore, after the first attempt has sealed | Taking the list as final again. The old servers cannot know whether the first attempt's servers ever ran. | Fail closed. |
 | Revocations in a returning site's answer | Applying them: one stolen old machine could revoke everybody. | Log that the site runs. |
+| An answer under a revoked certificate | The first implementation took its list, so a stolen machine could have added an administrator. | The restore refuses the certificate, and the new servers seal that machine. |
 | Rounds during the suspension | Running them would apply a revoked member's pending update. | They wait. |
 
 ## Costs

@@ -1,19 +1,30 @@
 """No rehearsal or superseded server acknowledges an update, or accepts a revoked credential."""
 
 import json
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from dataclasses import replace
 
 from support.backups import rehearse_restore, restore_cluster
-from support.cluster import copy_deployment, restart_server, start_cluster, wait_until
+from support.cluster import (
+    copy_deployment,
+    create_small_weights,
+    restart_server,
+    start_cluster,
+    wait_until,
+)
 from support.commands import add_credential, read_json, run_command
-from support.moves import finish_move, prepare_move
+from support.moves import finish_move, list_server_options, prepare_move
 from support.raw_api import RawApi, connect_members
+from support.released import extract_release
 
 from layerfair._support.serialization import encode_json
 from layerfair.backup.manifest import open_backup
 from layerfair.backup.seal_order import SealOrder
+from layerfair.cluster.local import LocalCluster
+from layerfair.cluster.ports import reserve_free_blocks
+from layerfair.cluster.provisioning import Deployment
 from layerfair.protocol.kit import load_kit
+from layerfair.tensors.model_file import write_model
 from layerfair.tls.certificates import create_authority, load_authority
 from layerfair.tls.signatures import sign_message
 
@@ -122,6 +133,36 @@ def test_list_of_a_deployment_before_an_earlier_restore_is_not_final(cluster, tm
     with restore_elsewhere(cluster, tmp_path, "second", "--seal-running") as second:
         kit = cluster.member_kits["member-001"]
         assert [get_status_code(target, kit) for target in (cluster, second)] == [503, 503]
+
+
+def test_machine_with_a_revoked_certificate_is_sealed_but_supplies_no_access_list(
+    cluster, tmp_path
+):
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.servers[0].stop()
+    with closing(restore_elsewhere(cluster, tmp_path, "first")) as first:
+        restart_server(cluster.servers[0])
+        revoke_through_api(cluster, "member-001")
+        with restore_elsewhere(first, tmp_path, "second", "--seal-running") as second:
+            assert read_json(second.admin_kit, "status")["member_count"] == 3
+            wait_until(lambda: get_status_code(cluster, cluster.admin_kit) == 503)
+
+
+def test_restore_is_refused_while_a_release_without_the_seal_runs(tmp_path, monkeypatch):
+    environment, ports = extract_release("0.4.0", tmp_path / "release"), reserve_free_blocks(1)
+    write_model(create_small_weights(), model_path := tmp_path / "initial.safetensors")
+    with monkeypatch.context() as context:
+        context.setenv("PYTHONPATH", environment["PYTHONPATH"])
+        options = ("--model", model_path, "--members=1", *list_server_options(ports))
+        run_command(None, "init", *options, "--directory", tmp_path / "old")
+    with closing(LocalCluster(Deployment(tmp_path / "old"), ports.values())) as cluster:
+        cluster.servers[0].start(environment)
+        cluster.wait_until_ready()
+        run_command(cluster.admin_kit, "backup", "create", saved := tmp_path / "new-backup")
+        arguments = ("--from", cluster.directory, "--directory", tmp_path / "new", "--seal-running")
+        error = run_command(None, "backup", "restore", saved, *arguments, expected_code=1)
+    assert "cannot be sealed" in error
+    assert not any((tmp_path / "new").iterdir())
 
 
 def test_only_a_signed_order_of_a_later_restore_seals(cluster, tmp_path):

@@ -7,7 +7,9 @@ import sys
 
 import numpy as np
 import pytest
+from support.backups import restore_cluster
 from support.cluster import start_cluster
+from support.commands import run_command
 from support.raw_api import RawApi, assert_no_unexpected_errors
 
 MEMBER_PROGRAM = """
@@ -85,6 +87,18 @@ def test_released_torch_loop_trains(tmp_path, release_directory, release_environ
         assert_no_unexpected_errors(cluster)
     assert result["package_path"].startswith(str(release_directory))
     assert result["losses"][-1] < 0.5 * result["losses"][0]
+
+
+def test_released_torch_loop_continues_at_the_large_versions_of_a_restore(
+    tmp_path, release_environment
+):
+    weights = {"weight": np.zeros((2, 1024), np.float32), "bias": np.zeros(2, np.float32)}
+    with start_cluster(tmp_path / "old", weights, round_seconds=0.05, layers={"all": ["*"]}) as old:
+        command = (sys.executable, "-c", TORCH_PROGRAM, old.member_kits["member-001"])
+        losses = run_program(release_environment, *command)["losses"]
+        run_command(old.admin_kit, "backup", "create", tmp_path / "backup")
+    with restore_cluster(old, tmp_path / "backup", tmp_path / "new", "--last-version", 9 * 10**10):
+        assert run_program(release_environment, *command)["losses"][-1] < losses[-1]
 
 
 def test_released_curl_example_trains(cluster, release_directory, release_environment):

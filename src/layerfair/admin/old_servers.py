@@ -1,6 +1,7 @@
 """Find and seal the servers that a restore supersedes."""
 
 import asyncio
+from collections.abc import Container
 from pathlib import Path
 
 from layerfair._support.concurrency import gather_or_cancel
@@ -39,11 +40,17 @@ def check_no_server_ready(urls: frozenset[str], ca_path: Path) -> None:
         )
 
 
-def seal_reachable_servers(order: SealOrder, ca_path: Path) -> dict[str, SealResult]:
-    """Send `order` to all of its old URLs once, and return the answers by URL."""
+def seal_reachable_servers(
+    order: SealOrder, ca_path: Path, revoked_serials: Container[int]
+) -> dict[str, SealResult]:
+    """Send `order` to all of its old URLs once, and return the answers by URL.
+
+    A machine with one of `revoked_serials` may be stolen, so it must not supply an access list.
+    The new servers seal it.
+    """
 
     async def send_to_all() -> list[SealResult | None]:
-        async with open_seal_session(ca_path) as session:
+        async with open_seal_session(ca_path, revoked_serials) as session:
             return await gather_or_cancel(
                 send_seal_order(session, url, order) for url in order.old_urls
             )

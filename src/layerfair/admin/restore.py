@@ -38,7 +38,7 @@ from layerfair.backup.renumbering import compute_min_first_version
 from layerfair.backup.seal_order import SealOrder, SealResult
 from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.provisioning import Deployment, stage_deployment
-from layerfair.config import ServerAddress
+from layerfair.config import ServerAddress, list_revoked_serials
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError
@@ -115,14 +115,19 @@ def _choose_first_version(backup: Backup, snapshot: Snapshot, plan: RestorePlan)
     return max(first_version, compute_min_first_version(snapshot))
 
 
-def _issue_order(order: SealOrder, plan: RestorePlan) -> tuple[SealOrder, dict[str, SealResult]]:
+def _issue_order(
+    order: SealOrder, backup: Backup, plan: RestorePlan
+) -> tuple[SealOrder, dict[str, SealResult]]:
     """Sign `order`, and send it if `plan` says so. It ends above every version that answered."""
     directory, results = plan.source.authority_directory, dict[str, SealResult]()
     authority = load_authority(directory)
+    revoked_serials = list_revoked_serials(
+        [*plan.source.list_addresses(), *backup.manifest.servers]
+    )
     while True:
         order = replace(order, signature=sign_message(authority, order.encode_message()))
         if plan.seals_running:
-            results |= seal_reachable_servers(order, directory / "ca.pem")
+            results |= seal_reachable_servers(order, directory / "ca.pem", revoked_serials)
         version = max((result.published_version for result in results.values()), default=0)
         if version + SKIPPED_VERSION_COUNT <= order.first_version:
             return order, results
@@ -171,7 +176,9 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
         deployment_id = read_deployment_id(staged.load_server_configs()[0])
         expires_at = time.time() + timedelta(days=SERVER_VALIDITY_DAYS).total_seconds()
         order, results = _issue_order(
-            SealOrder(deployment_id, first_version, urls, tuple(sorted(old_urls)), expires_at), plan
+            SealOrder(deployment_id, first_version, urls, tuple(sorted(old_urls)), expires_at),
+            backup,
+            plan,
         )
         announced_results = [result for url, result in results.items() if url in announced_urls]
         access = choose_access(kit, get_access_list(snapshot), announced_results)

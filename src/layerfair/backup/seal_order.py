@@ -5,8 +5,10 @@ rank all deployments of an authority, and no order can seal its own deployment o
 """
 
 import ssl
+from collections.abc import Container
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 
@@ -20,6 +22,7 @@ from layerfair.rounds.final_seal import FinalSeal, encode_final_seal
 from layerfair.rounds.records import find_record, get_record
 
 SEAL_PATH = "/seal"
+_MAX_RESULT_BYTES = 64 << 20
 _REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=10, sock_connect=3)
 
 
@@ -84,17 +87,28 @@ async def apply_seal_order(metadata: MetadataStore, order: SealOrder) -> SealRes
         await metadata.commit(Transaction({keys.FINAL_SEAL: 0}, puts))
 
 
-def open_seal_session(ca_path: Path) -> aiohttp.ClientSession:
-    """Return a session that trusts only the authority, including its revoked certificates."""
+def open_seal_session(ca_path: Path, refused_serials: Container[int] = ()) -> aiohttp.ClientSession:
+    """Return a session that accepts the authority's certificates, except `refused_serials`."""
+
+    class CheckedSSLObject(ssl.SSLObject):
+        def do_handshake(self) -> None:
+            super().do_handshake()
+            certificate: Any = self.getpeercert()
+            if int(certificate["serialNumber"], 16) in refused_serials:
+                raise ssl.SSLCertVerificationError("the certificate is revoked")
+
     context = ssl.create_default_context(cafile=ca_path)
+    context.sslobject_class = CheckedSSLObject
     connector = aiohttp.TCPConnector(ssl=context, force_close=True)
-    return aiohttp.ClientSession(connector=connector, timeout=_REQUEST_TIMEOUT)
+    return aiohttp.ClientSession(
+        connector=connector, timeout=_REQUEST_TIMEOUT, auto_decompress=False
+    )
 
 
 async def send_seal_order(
     session: aiohttp.ClientSession, url: str, order: SealOrder
 ) -> SealResult | None:
-    """Return None if `url` has no server of the authority, or one without a majority."""
+    """Return None if `url` gives no valid answer, such as a server without a majority."""
     try:
         body = encode_json(order)
         async with session.put(url + SEAL_PATH, data=body, allow_redirects=False) as response:
@@ -103,8 +117,8 @@ async def send_seal_order(
                     f"{url} runs a release before 0.5, which cannot be sealed, and still accepts "
                     "the members' kits. Stop that server, or upgrade it"
                 )
-            if response.status != 200:
+            if response.status != 200 or not 0 < (response.content_length or 0) < _MAX_RESULT_BYTES:
                 return None
             return decode_json(SealResult, await response.read(), is_partial=True)
-    except (aiohttp.ClientError, TimeoutError):
+    except (aiohttp.ClientError, TimeoutError, ValueError):
         return None
