@@ -10,6 +10,12 @@
   and digests are unchanged.
 - **Cost:** Admission reads tied tensors once more, unless the upload aliases them. A model that an earlier release
   imported has no list, until it is replaced by a file from `save_initial_model`.
-- **Still open:** That case. Earlier releases stored the same schema and the same version 0 for a declared tie and for equal copies, so
-  enforcing ties there would refuse every honest update of a model whose copies begin to differ, such as blocks that are unfrozen later.
-- **Test:** `tests/tensors/test_tied_tensors.py`, and the expected failure `tests/upgrade/test_released_schemas.py::test_one_member_cannot_untie_weights`.
+- **Models from before 0.4.0:** Those releases put declared ties and equal copies in one layer alike. Copies differ after their first training, so
+  tensors of different modules that share a layer and are still equal in the latest version count as tied (`tensors/assumed_ties.py`). Each HTTP worker
+  reads them once, at its first upload, and `FairAggregator.load` does the same. No stored schema of a deployment changes, and no round pauses. New schemas
+  with such a layer list their ties even if there are none, and skip this.
+- **Still open:** Equal copies in one layer that were never trained before the upgrade cannot be told from a tie. Their updates are refused, with an
+  error that names the replacement of the model.
+- **Rejected:** Pausing every deployment with such a schema would stop those whose ties are intact. Rejecting the minority of each round's updates would
+  let a member that is alone in a round untie the weights.
+- **Test:** `tests/tensors/test_tied_tensors.py` and `tests/upgrade/test_released_schemas.py`.
