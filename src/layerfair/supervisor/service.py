@@ -485,9 +485,8 @@ async def supervise_metadata(
         peers.learn_addresses(())
         supervisor = _Supervisor(config, peers, condition, list_machines)
         async with serve_report(config, peers, supervisor.get_report, supervisor.record_revision):
-            await wait_for_cluster(config, condition, peers)
-            if wait_for_confirmation:
-                await wait_for_confirmation()
+            confirmations = [wait_for_confirmation()] if wait_for_confirmation else []
+            await gather_or_cancel([wait_for_cluster(config, condition, peers), *confirmations])
             await supervisor.run()
     finally:
         expiry_task.cancel()
