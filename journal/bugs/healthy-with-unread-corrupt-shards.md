@@ -8,9 +8,11 @@
 - **First attempt:** It changed only the status. A model tester of the fix lost an acknowledged update, because a replacement still retired
   a running server during the scrub. Both now use one property.
 - **Rejected:** Counting unverified shards as missing, which also lowers the server's rank for its roles.
-- **Cost:** One or two more passes at up to 50 MB/s, for which `cluster wait` waits. One more field in the heartbeat.
+- **Cost:** One or two more passes, for which `cluster wait` waits. One more field in the heartbeat.
 - **Limit:** Damage that no read meets still waits for the periodic scrub.
-- **Open, with no test:** A restart during the scrub forgets the request, so the server is `healthy` until its first scrub, ten minutes later. That tester
-  lost an update by emptying another disk meanwhile. A fix needs a durable marker, and was not attempted.
+- **Second symptom:** A restart during the scrub forgot the request, so the server was `healthy` until its first scrub, ten minutes later. That tester
+  lost an update by emptying another disk meanwhile. A deleted shard, and damage that a full disk could not mark, requested no scrub at all.
+- **Second fix:** Every shard is unverified at the start and after any of these signs, until it has been read. See [the design](../shard-verification.md).
 - **Test:** `tests/storage/test_shard_repair.py::test_server_that_found_a_corrupt_shard_is_healthy_only_without_unread_ones`,
-  `tests/supervisor/test_replacement_announcements.py::test_unverified_shards_delay_a_replacement`
+  `tests/supervisor/test_replacement_announcements.py::test_unverified_shards_delay_a_replacement`, the last three tests of
+  `tests/storage/test_shard_repair.py`, and `tests/storage/test_shard_scrubber.py`

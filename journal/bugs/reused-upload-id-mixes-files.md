@@ -7,11 +7,18 @@ offset, and 60% of the next version had the first file's sign.
 
 **Cause.** A partial upload was named only by member and upload ID, and a request at offset 0 kept the old bytes.
 
-**Fix.** A request at offset 0 starts a new file. A trailer binds the file to the update ID, base version and size, and
-a request with others gets `upload_offset_mismatch` and discards it. Two files that agree in all of those, of which the
-second never sent its first byte to this server, remain indistinguishable.
+**First attempt.** A request at offset 0 started a new file, and a trailer bound the file to the update ID, base version
+and size. Two files that agreed in all of those were still mixed if the second never sent its first byte.
 
-**Cost.** A retry that starts at offset 0 no longer keeps earlier progress.
+**Fix.** A resumed request states the SHA-256 of the bytes that it omits. The server copies its own bytes to a new file,
+and continues only if they have that digest. No two requests write one file any more, so the trailer is gone, and the
+offset is the file's size.
 
-**Test.** `tests/server/test_partial_uploads.py::test_request_at_offset_0_discards_another_files_bytes` and
-`test_wrong_partial_upload_is_not_resumed`.
+**Rejected.** The whole file's digest, which finds a mismatch only after the rest has been sent. Comparing an overlap,
+which misses files that differ before it.
+
+**Cost.** Each resumption hashes the prefix on both sides, and copies it once. Clients before 0.5 send no digest, so they
+get `upload_offset_mismatch` and start again at offset 0: without the client's help, a server cannot know the bytes that a
+request omits. On a link that cuts every upload they must upgrade, and `member list` names them.
+
+**Test.** `tests/server/test_partial_uploads.py`, `tests/upgrade/test_interrupted_transfers.py`.

@@ -31,6 +31,7 @@ _STATUS_GAUGES = {
     "committed_version": ("committed_version", "The last committed round."),
     "open_round_updates": ("update_count", "Members with an update in the open round."),
     "members": ("member_count", "Enrolled members."),
+    "refused_members": ("refused_member_count", "Members whose latest upload was refused."),
     "accepting_updates": ("is_accepting_updates", "0 while no update can be stored."),
     "blocked_layers": ("blocked_layer_count", "Layers that had no step without a conflict."),
     "round_failed_attempts": ("failed_attempt_count", "Failures to compute the closed round."),
