@@ -109,6 +109,8 @@ class Checker:
         }
         for name in ("worst_decile", "mean", "gap_points"):
             expected[f"headline_{name}",] = headline["all_members"].get(name)
+        names = {"headline": headline.get("metric"), "fairness": summary["fairness_metric"]}
+        expected |= {(f"{gauge}_metric", name): 1 for gauge, name in names.items() if name}
         for gauge, scores in (("score", summary["scores"]), ("named_score", summary["metrics"])):
             for name, groups in scores.items():
                 for group, statistics in (groups or {}).items():
@@ -129,8 +131,9 @@ class Checker:
         pairs = self.history.candidate_evaluations[report["number"]]
         evaluations = {key: pair[side] for key, pair in pairs.items()}
         actual = report["release"] if side == "release" else report
+        metric = (report["headline"] or {}).get("metric") if side == "release" else None
         attempts = [
-            ReferenceReport(evaluations, earlier).summarize_model()
+            ReferenceReport(evaluations, earlier, metric).summarize_model()
             for earlier in self.history.list_states(version, since=report["version"])
         ]
         expected = min(attempts, key=lambda attempt: len(list_differences(actual, attempt)))

@@ -80,7 +80,7 @@ def compute_statistics(rows, is_named):
 class ReferenceReport:
     """`current` has each member's evaluation of the model, and `earlier` its earlier ones."""
 
-    def __init__(self, current, earlier):
+    def __init__(self, current, earlier, headline_name=None):
         self.current = current
         self.known = {
             key: find_last_known([*earlier.get(key, ()), *filter(None, [current.get(key)])])
@@ -89,7 +89,7 @@ class ReferenceReport:
         every = [*current.items(), *((key, e) for key in earlier for e in earlier[key])]
         self.sizes = {key: e["sample_count"] for key, e in every if e["sample_count"]}
         self.scored_ids = {key for key, e in current.items() if get_state(e) == "evaluated"}
-        self.headline_name = next(filter(self.is_sent_by_most, HEADLINE_NAMES), "accuracy")
+        self.headline_name = headline_name or next(filter(self.is_sent_by_most, HEADLINE_NAMES), "accuracy")
         self.compared_names = (self.headline_name, *HEADLINE_NAMES)
 
     def is_sent_by_most(self, name):
@@ -151,7 +151,8 @@ class ReferenceReport:
             for e in self.current.values()
             if get_state(e) == "evaluated"
         ]
-        measured = next(filter(None, map(self.list_evaluated, self.compared_names)), [])
+        fairness_metric = next(filter(self.list_evaluated, self.compared_names), None)
+        measured = self.list_evaluated(fairness_metric)
         return {
             "headline": headline,
             "scores": {name: self.summarize_score(name) for name in SCORE_NAMES},
@@ -159,6 +160,7 @@ class ReferenceReport:
             "loss_summary": {"evaluated": compute_statistics(losses, True)} if losses else None,
             "evaluation_count": len(states),
             "failed_evaluation_count": states.count("failed"),
+            "fairness_metric": fairness_metric,
             "fairness_score": compute_jain_index([value for value, _ in measured]),
         }
 
