@@ -26,7 +26,8 @@ a property: redrawing everything else of the other members changes no anonymous 
 - `largest_members` depends on row counts, so it is null. The gap is measured from the mean, because released commands format it as a number.
 - The balanced accuracy is no substitute in anonymous reports: with the accuracy, it gives the recall.
 - A decision's reason depends on losses and row counts, so members get only the outcome.
-- The reader's own score is rounded too. Release 0.4 kept it exact in reports but not in summaries. Now one set of statistics serves all readers, and the archive's index stores it.
+- The reader's own score is rounded too, so one set of statistics serves all readers, and the archive's index stores it. That first included a round's
+  fairness score, which broke the check of P5 from one's own exact score (0.94579 against 0.94578). That one figure is computed per reader.
 - A summary computes its statistics twice. With 5,000 members it takes 119 to 149 ms of CPU on a loaded machine, and has 4.8 kB, of which 1.1 kB are the
   anonymous statistics. A member's form of a cached report takes 17 to 33 ms.
 

@@ -50,7 +50,8 @@ def test_only_a_winner_is_released(driver, cluster):
     assert (lost["outcome"], lost["release"]["digest"]) == ("lost", first["digest"])
     assert driver.fetch_release().digest == first["digest"]
     text = run_command(cluster.member_kits["member-001"], "status")
-    assert f"2 (version 4) lost: {lost['reason']}" in text
+    assert f"2 (version 4) lost: {lost['reason']}" in run_command(cluster.admin_kit, "status")
+    assert "2 (version 4) lost: the members' evaluations do not justify its release" in text
     assert "Your scores on it  accuracy 80.0%" in text
 
     won = driver.decide_candidate()

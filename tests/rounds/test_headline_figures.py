@@ -16,9 +16,9 @@ def cluster(tmp_path_factory):
 def test_model_that_flags_nothing_has_the_lowest_headline(cluster):
     first, second, _ = RawApi(cluster.admin_kit).get_json("/v1/report-summaries")["summaries"]
     assert first["mean_accuracy"] > second["mean_accuracy"]
-    assert first["headline"]["metric"] == "balanced_accuracy"
+    assert first["headline"]["metric"] == "auc"
     assert first["headline"]["all_members"]["mean"] == 0.5
-    assert second["headline"]["all_members"]["mean"] == pytest.approx((6 * 0.9 + 2 * 0.55) / 8)
+    assert second["headline"]["all_members"]["mean"] == pytest.approx((6 * 0.95 + 2 * 0.6) / 8)
 
 
 def test_every_figure_stays_the_same_when_the_worst_members_stop_evaluating(cluster):
@@ -38,12 +38,12 @@ def test_every_figure_stays_the_same_when_the_worst_members_stop_evaluating(clus
 
 def test_command_leads_with_the_figure_that_includes_absent_members(cluster):
     lines = run_command(cluster.admin_kit, "report").splitlines()
-    assert lines[1] == "Balanced accuracy of the worst 10%, absent members included: 55.0%"
+    assert lines[1] == "AUC of the worst 10%, absent members included: 60.0%"
     assert "35.0 points" in lines[2]
     rows = {line.split()[0]: line.split()[1:] for line in lines if line}
     assert rows["Recall"] == ["20.0%", "72.5%", "90.0%", "70.0", "90.0%"]
     assert rows["auc"][0] == "0.6000"
-    assert "absent, behind 55.0% at version 2" in " ".join(rows["Tromsø"])
+    assert "absent, behind 60.0% at version 2" in " ".join(rows["Tromsø"])
 
 
 def test_gauges_include_absent_members(cluster):
@@ -53,7 +53,8 @@ def test_gauges_include_absent_members(cluster):
         for family in text_string_to_metric_families(text)
         for sample in family.samples
     }
-    assert values["layerfair_headline_worst_decile",] == pytest.approx(0.55)
+    assert values["layerfair_headline_worst_decile",] == pytest.approx(0.6)
+    assert values["layerfair_headline_metric", "auc"] == 1
     assert values["layerfair_headline_gap_points",] == pytest.approx(35)
     assert values["layerfair_score", "all", "recall", "worst_decile"] == 0.2
     assert values["layerfair_score", "evaluated", "recall", "worst_decile"] == 0.9

@@ -36,10 +36,10 @@ def check_other_accuracies(accuracies):
     others = anonymous["other_accuracies"]
     assert others == pytest.approx(sorted(accuracies[1:]), abs=0.0005001)
     assert all(0 <= accuracy <= 1 for accuracy in others)
-    values = np.array([round(100 * accuracies[0], 1) / 100, *others])
+    values = np.array([accuracies[0], *others])
     jain_index = values.mean() ** 2 / np.square(values).mean() if values.any() else 1
     assert others == [round(accuracy, 3) for accuracy in others]
-    if sorted(values) == sorted(accuracies):
+    if others == sorted(accuracies[1:]):
         assert anonymous["fairness_score"] == report["fairness_score"]
     assert jain_index == pytest.approx(anonymous["fairness_score"], abs=1e-13)
     assert jain_index == pytest.approx(np.cos(anonymous["fairness_angle"]) ** 2, abs=1e-13)

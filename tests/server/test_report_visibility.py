@@ -84,7 +84,8 @@ def test_member_gets_its_own_entries_and_can_recompute_the_fairness_score(cluste
         values = [report["members"][member_id]["accuracy"], *report["other_accuracies"]]
         jain_index = sum(values) ** 2 / (3 * sum(value**2 for value in values))
         assert report["fairness_score"] == whole["fairness_score"] == pytest.approx(jain_index)
-        headline = whole["headline"]["all_members"]
+        headline = whole["headline"]["all_members"] | {"largest_members": None}
+        headline["gap_points"] = 100 * (headline["mean"] - headline["worst_decile"])
         assert report["headline"]["all_members"] == pytest.approx(headline, rel=0.002)
 
 

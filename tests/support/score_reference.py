@@ -89,7 +89,9 @@ class ReferenceReport:
         every = [*current.items(), *((key, e) for key in earlier for e in earlier[key])]
         self.sizes = {key: e["sample_count"] for key, e in every if e["sample_count"]}
         self.scored_ids = {key for key, e in current.items() if get_state(e) == "evaluated"}
-        self.headline_name = headline_name or next(filter(self.is_sent_by_most, HEADLINE_NAMES), "accuracy")
+        self.headline_name = headline_name or next(
+            filter(self.is_sent_by_most, HEADLINE_NAMES), "accuracy"
+        )
         self.compared_names = (self.headline_name, *HEADLINE_NAMES)
 
     def is_sent_by_most(self, name):

@@ -11,6 +11,7 @@ check until it is handled here, and is never disclosed by default.
 from collections.abc import Iterable, Mapping
 from typing import Any, cast
 
+from layerfair.aggregation import summarize_accuracies
 from layerfair.protocol.primary_metric import list_preferred_metrics
 from layerfair.protocol.report import (
     MemberResult,
@@ -117,9 +118,17 @@ def anonymize_report(report: Report, member_id: str) -> Report:
 
     members, evaluations = report["members"], report["evaluations"]
     summary = anonymize_summary(report)
+    others = list_other_scores(members, member_id, summary)
+    if (metric := summary["fairness_metric"]) and member_id in members:
+        # The reader can check the fairness score with its own exact score.
+        own_score = get_member_score(metric, members[member_id])
+        scores = others["other_accuracies"] if metric == "accuracy" else others["other_scores"]
+        fairness = summarize_accuracies(scores if own_score is None else [own_score, *scores])
+        summary["fairness_score"] = fairness.fairness_score
+        summary["fairness_angle"] = fairness.fairness_angle
     return {
         **summary,
-        **list_other_scores(members, member_id, summary),
+        **others,
         "visibility": "anonymous",
         "members": {key: members[key] for key in keep_own_id(members)},
         "behind_member_ids": keep_own_id(report["anonymous_behind_member_ids"]),

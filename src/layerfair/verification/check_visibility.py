@@ -76,20 +76,23 @@ def _is_close(actual: Any, expected: Any) -> bool:
     return bool(actual == expected)
 
 
+def _get_score(entry: Document, metric: str, prefix: str = "") -> float | None:
+    score: float | None = entry.get(prefix + metric)
+    return entry.get(f"{prefix}metrics", {}).get(metric) if score is None else score
+
+
 def _list_published_scores(entries: Iterable[Document], metric: str, is_known: bool) -> list[float]:
     """Return the rounded scores of the group `all_members` if `is_known`, or of `evaluated`."""
 
-    def get_score(entry: Document, prefix: str = "") -> float | None:
-        score: float | None = entry.get(prefix + metric)
-        return entry.get(f"{prefix}metrics", {}).get(metric) if score is None else score
-
     def get_known_score(entry: Document) -> float | None:
-        state, score = entry.get("state"), get_score(entry)
+        state, score = entry.get("state"), _get_score(entry, metric)
         if state == "failed" or (state != "evaluated" and entry.get("has_last_evaluation_failed")):
             return 0.0
-        return get_score(entry, "last_known_") if score is None else score
+        return _get_score(entry, metric, "last_known_") if score is None else score
 
-    scores = (get_known_score(entry) if is_known else get_score(entry) for entry in entries)
+    scores = (
+        get_known_score(entry) if is_known else _get_score(entry, metric) for entry in entries
+    )
     return sorted(round(round(100 * score, 1) / 100, 3) for score in scores if score is not None)
 
 
@@ -122,6 +125,10 @@ def _compute_anonymous_fields(view: Document, report: Document, member_id: str) 
     measured = {name: _list_published_scores(entries, name, False) for name in names}
     fairness_metric, accuracies = next(filter(measured.get, names), None), measured["accuracy"]
     values = measured.get(fairness_metric, [])
+    if "revision" in report and fairness_metric:  # It has the reader's exact score.
+        own_score = _get_score(members.get(member_id, {}), fairness_metric)
+        values = _list_published_scores(others, fairness_metric, False)
+        values += [] if own_score is None else [own_score]
     scores = {name: _compute_groups(entries, name) for name in report["scores"].keys() & names}
     expected = {
         "headline": metric
