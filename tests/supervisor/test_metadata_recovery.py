@@ -230,15 +230,16 @@ async def test_wiped_cluster_never_bootstraps_again(start_metadata_cluster):
     await assert_unavailable(cluster.servers)
 
 
-async def test_wiped_single_server_refuses_to_start(start_metadata_cluster):
+async def test_wiped_single_server_creates_no_database(start_metadata_cluster):
     (server,) = (await start_metadata_cluster(1)).servers
     server.kill()
     server.start()
     assert await read_value(server) == b"1"
     server.wipe()
     server.start()
-    wait_until(lambda: not server.is_running())
-    assert "this server has run before" in server.log_path.read_text()
+    wait_until(lambda: "If it has run before, mount its data" in server.log_path.read_text())
+    await assert_unavailable([server])
+    assert not server.config.metadata_directory.exists()
 
 
 async def test_etcd_is_restarted_and_dies_with_its_supervisor(start_metadata_cluster):
