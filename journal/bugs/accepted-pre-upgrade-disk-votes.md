@@ -12,5 +12,6 @@
   [no longer proves anything](pre-upgrade-disk-votes.md).
 - **Cost:** If a server is lost for good, and fewer than a majority of the restored disks have evidence, only a backup helps.
 - **Not fixable:** `--confirm-disk` on a machine that was reverted as a whole and rebooted. The evidence is on absent servers.
+  [The failure model](../../docs/guarantees.md#reverted-machines) excludes it.
 - **Test:** `tests/supervisor/test_disk_evidence.py`, `test_copy_from_before_the_upgrade_does_not_vote`, and
   `tests/supervisor/test_restored_and_full_disks.py`, `test_accepted_disk_is_never_proven_or_confirmed`.

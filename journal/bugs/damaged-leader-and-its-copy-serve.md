@@ -1,6 +1,6 @@
 # A damaged leader and its copy serve while every intact server is absent
 
-Fixed where a checksum shows the damage, and otherwise open.
+The two no longer serve. Still open: etcd can overwrite the last intact database, after which all servers answer 503.
 
 - **Found by:** a model developer, as the limit of [an earlier fix](snapshot-of-disputed-leader-outvotes-intact-server.md).
 - **Symptom:** One bit of a key flipped in the leader's database. The intact follower was stopped, and the third server returned after
@@ -11,11 +11,14 @@ Fixed where a checksum shows the damage, and otherwise open.
   dissenters, so both servers answer 503. The returning server repairs both. Its replacement ends the dispute too.
 - **Cost:** One scan of all keys for each comparison, at the start and once a minute, while a copy is unchecked. With one corrupt value in
   that state, rounds wait for the absent server, although only requests for that key failed before.
-- **Still open:** Damage that fails no checksum: a changed revision, or a lost key, once etcd has rewritten the page.
-  Also, etcd sends its snapshot to an intact server that lags by over 5,000 entries, even during a dispute.
+- **Second fix:** A changed revision or a lost key fails no checksum. A copy is now checked against a [digest of the written keys](../database-digest.md),
+  and its supervisor confirms no result of its source until then.
+- **Still open:** etcd sends the leader's snapshot to an intact server that lags by over 5,000 entries, even during a dispute. All three databases
+  then fail the digest, and nothing is served. The waiting servers now add almost no entries, so this needs a lag from before the dispute.
+  Raft cannot elect a server whose log is behind, so a repair would have to found a new etcd cluster from the intact file. That was not built.
 - **Failed attempt:** Counting the absent servers as dissenters without the scan. The expected failure then passed, and
   `test_intact_leader_and_its_copy_serve_without_the_third_server` failed: two intact servers of three stopped after ordinary outages.
-  Nothing that the two servers store distinguishes the cases. etcd's hash cannot, because a revision is compacted after a minute.
-  A fix needs a digest of all keys that each transaction updates, which would make all transactions conflict.
-- **Tests:** `tests/supervisor/test_database_copies.py`, `test_copy_with_a_corrupt_key_waits_for_the_absent_server`, and the expected failure
-  `test_diverged_leader_and_its_copy_give_no_wrong_answer`.
+  etcd's hash cannot distinguish the cases, because a revision is compacted after a minute.
+- **Wrong guess:** That a digest of all keys must be a key, which would make all transactions conflict.
+- **Tests:** `tests/supervisor/test_database_copies.py`: `test_copy_with_a_corrupt_key_waits_for_the_absent_server`,
+  `test_diverged_leader_and_its_copy_give_no_wrong_answer` (a changed value and a lost key) and `test_copy_confirms_no_read_of_its_running_source`.

@@ -25,6 +25,8 @@
   | 64 at once, commits a second | 1,388 to 1,518 | 1,228 to 1,333 |
   | 64 at once, reads a second | 2,015 to 2,049 | 1,997 to 2,251 |
 
-- **Limit:** A server of an earlier release records nothing and counts anyway, so that a rolling upgrade works.
+- **Follow-up:** A server of 0.3 or earlier records nothing, and at first counted anyway, on the wrong assumption that a rolling upgrade needs that.
+  Upgraded servers serve only once they are a majority, and that majority can record. Only the status 204 now counts
+  (`test_supervisor_of_a_release_without_records_does_not_count`). Writes that the old release acknowledges have only its own protection.
 - **Test:** `tests/supervisor/test_recorded_log_index.py`. It replaces an expected failure whose write, with both supervisors paused,
   is no longer acknowledged.

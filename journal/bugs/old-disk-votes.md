@@ -17,4 +17,5 @@
 - **Test:** `tests/supervisor/test_disk_evidence.py`, `test_reverted_disk_does_not_vote`,
   `test_evidence_of_a_peer_outlasts_that_peer` and
   `test_rebooted_majority_says_why_it_waits_until_its_disks_are_confirmed`.
-- **Still open:** The remaining case is an expected failure in `tests/supervisor/test_open_disk_bugs.py`.
+- **Outside the failure model:** [The guarantees](../../docs/guarantees.md#reverted-machines) exclude the remaining case.
+  `tests/supervisor/test_start_interleavings.py`, `test_fault_outside_the_failure_model_loses_a_write`, finds its loss.

@@ -17,8 +17,7 @@
   showed that a copy which arrived during the dissenter's absence served alone. It now adopts the dispute of its source.
 - **Cost:** If a well-formed database with valid checksums diverges while another server holds an unchecked copy, rounds wait for an
   operator, whichever server is damaged. A copy is usually checked within seconds, but not while a server of three is absent.
-- **Limit:** If the intact server is absent from before the damage is noticed, the damaged database and its copy
-  [serve until it returns](damaged-leader-and-its-copy-serve.md).
-  Every reachable byte then equals that of an intact majority.
+- **Limit:** If the intact server was absent from before the damage was noticed, the damaged database and its copy served, until
+  [a later fix](damaged-leader-and-its-copy-serve.md).
 - **Test:** `tests/supervisor/test_database_copies.py`, with a real snapshot. It replaces an expected failure that made the same edit
   in two files, which is two independent faults among three servers.
