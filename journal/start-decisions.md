@@ -21,8 +21,10 @@ One outage kills, reboots, reverts or empties any set of servers, of which at mo
 | 3 | write outage stall confirm partition | no | 32,174 | 9 |
 | 3 | outage write read outage confirm partition | yes | 115,774 | 35 |
 | 3 | any four events | yes | 1,004,902 | 127 |
+| 5 | write outage confirm | yes | 495,454 | 99 |
+| 5 | write outage partition | yes | 117,830 | 102 |
 
-None loses a write. Each time is from one run on one core of a busy machine. The last five rows need `LAYERFAIR_DEEP_ENUMERATION=1`.
+None loses a write. Each time is from one run on one core of a busy machine. The last seven rows need `LAYERFAIR_DEEP_ENUMERATION=1`.
 
 The model omits membership changes, accepted rollbacks, malformed databases, peers of earlier releases, a term that a reverted disk uses again, and
 reports of one poll that date from different moments. It has its own counterpart of the code that reads and writes the disk's files.
@@ -41,6 +43,7 @@ It checks safety, not progress.
 - Three arbitrary events took 14 s for 140,599 states, and reached neither loss. Four did not finish in 40 s. Fixed schedules reach deeper in less time.
 - Merging states that differ only in the servers' order hid three of eight planted bugs, because names break ties between equal logs. Keeping the states in
   which the reverted disk wins the tie finds all eight. The merge remains a heuristic, so the search on five servers is not exhaustive.
+- On five servers, `write outage confirm partition` did not finish in 15 minutes.
 - The first counterexample was false: the model's saved record did not expose earlier copies, as a real one does.
 
 ## Can a running peer prove a rebooted disk?

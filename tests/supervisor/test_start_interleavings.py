@@ -22,7 +22,8 @@ if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md h
         Bounds(3, "write outage stall confirm partition"),
         Bounds(3, "outage write read outage confirm partition", is_symmetry_assumed=True),
         Bounds(3, "any any any any", is_symmetry_assumed=True),
-        Bounds(5, "write outage confirm partition", is_symmetry_assumed=True),
+        Bounds(5, "write outage confirm", is_symmetry_assumed=True),
+        Bounds(5, "write outage partition", is_symmetry_assumed=True),
     ]
 
 
