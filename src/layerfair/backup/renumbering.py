@@ -16,6 +16,7 @@ from layerfair.config import RoundSettings
 from layerfair.coordinator.archiving import encode_rounds
 from layerfair.metadata import Snapshot
 from layerfair.protocol.lineage import Lineage, LineageEntry
+from layerfair.protocol.primary_metric import resolve_metric_name
 from layerfair.rounds import keys
 from layerfair.rounds.last_known import LastKnownByVersion, collect_last_known, find_lineage_version
 from layerfair.rounds.records import (
@@ -225,4 +226,5 @@ def _create_restore_round(
     )
     settings = apply_overrides(snapshot, configured)
     record = RoundRecord(restored.version, now, now, settings.strategy, {}, None, (), publication)
-    return replace(record, policy_settings=settings.get_policy_settings())
+    metric = resolve_metric_name(settings.primary_metric, settings.alert_rate)
+    return replace(record, policy_settings=settings.get_policy_settings(), primary_metric=metric)
