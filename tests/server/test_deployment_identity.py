@@ -92,7 +92,7 @@ def test_server_with_swapped_addresses_is_refused_by_its_peers(cluster):
             {"format_version": 6, "region": 1},
             "format_version 6; expected 2, 3, 4 or 5",
         ),
-        ("deployment", {"protocol_version": 5}, "protocol version is 4 for this server, but 5"),
+        ("deployment", {"protocol_version": 6}, "protocol version is 5 for this server, but 6"),
         ("deployment", {"policy_version": 99}, "for this server, but 99"),
         ("published", {"format_version": 4}, "has format_version 4; expected 1, 2 or 3"),
         ("published", {"signature": ""}, "has the unknown field 'signature'"),

@@ -13,10 +13,13 @@ from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.cluster.provisioning import Deployment
 from layerfair.config import PORT_NAMES
+from layerfair.metadata.checksums import add_checksum
 from layerfair.supervisor.disk_proof import PositionCopies
 
 REPOSITORY = Path(__file__).parents[2]
 COMMIT_BY_RELEASE = {"0.1.0": "44ed8d9", "0.2.0": "328eec1", "0.3.0": "ce98c64", "0.4.0": "cd14299"}
+# The only checksummed metadata values that contain a port.
+_MACHINE_RECORD = re.compile(rb'(?s)\xfc\xfd\xfe\xfb.{8}(\{"url":"([^"]*)"[^}]*\})')
 _VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 
 
@@ -40,9 +43,10 @@ def open_released_cluster(release, directory, server_count):
     extract_fixture(release, f"servers-{server_count}", directory)
     deployment = Deployment(directory / "deployment")
     reservations = _reserve_five_digit_ports(server_count)
-    replacements = {}
+    replacements, machine_keys = {}, {}
     for config, new_port in zip(deployment.load_server_configs(), reservations, strict=True):
         old_port = config.address.base_port
+        machine_keys[b"https://127.0.0.1:%d" % new_port] = f"cluster/machine/{config.address.name}"
         replacements[b"base_port = %d" % old_port] = b"base_port = %d" % new_port
         for offset in range(len(PORT_NAMES)):
             old, new = (b"127.0.0.1:%d" % (port + offset) for port in (old_port, new_port))
@@ -52,7 +56,16 @@ def open_released_cluster(release, directory, server_count):
     for path in filter(Path.is_file, deployment.directory.rglob("*")):
         content, count = pattern.subn(lambda match: replacements[match[0]], path.read_bytes())
         if count:
-            path.write_bytes(_update_wal_checksums(content) if path.suffix == ".wal" else content)
+            content = _MACHINE_RECORD.sub(
+                lambda match: add_checksum(machine_keys[match[2]], match[1]), content
+            )
+            if path.suffix == ".wal":
+                content = _update_wal_checksums(content)
+            elif path.suffix == ".sqlite-wal":
+                content = _update_sqlite_wal_checksums(content)
+            elif path.suffix == ".snap":
+                content = _update_snapshot_checksum(content)
+            path.write_bytes(content)
     for config in deployment.load_server_configs():  # An earlier run may have used this path.
         PositionCopies(config).memory_path.unlink(missing_ok=True)
     expected = json.loads((directory / "expected.json").read_bytes())
@@ -78,6 +91,27 @@ def _update_wal_checksums(content):
         padding_size = -len(record) % 8
         header = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
         output += struct.pack("<Q", header) + record + bytes(padding_size)
+    return output
+
+
+def _update_snapshot_checksum(content):
+    """Re-encode an etcd snapshot: a protobuf message of a CRC-32C and its data."""
+    fields = re.fullmatch(rb"(?s)\x08%b(\x12%b(.*))" % (_VARINT, _VARINT), content)
+    return b"\x08" + _encode_varint(_update_crc32c(0, fields[2])) + fields[1]
+
+
+def _update_sqlite_wal_checksums(content):
+    """Recompute the running checksum of each frame that has the salt of the log's header."""
+    magic, page_size, salt, first, second = struct.unpack_from(">I4xI4x8sII", content)
+    output, word_format = bytearray(content), ">II" if magic & 1 else "<II"
+    for offset in range(32, len(content), 24 + page_size):
+        frame = content[offset : offset + 24 + page_size]
+        if frame[8:16] != salt:
+            break
+        for even, odd in struct.iter_unpack(word_format, frame[:8] + frame[24:]):
+            first = (first + even + second) & 0xFFFFFFFF
+            second = (second + odd + first) & 0xFFFFFFFF
+        struct.pack_into(">II", output, offset + 16, first, second)
     return output
 
 
