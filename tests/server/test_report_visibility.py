@@ -88,7 +88,9 @@ def test_member_gets_its_own_entries_and_can_recompute_the_fairness_score(cluste
         assert report["fairness_score"] == pytest.approx(jain_index)
         if member_id == "member-002":  # Only its own score needs rounding.
             assert report["fairness_score"] == whole["fairness_score"]
-        headline = whole["headline"]["all_members"] | {"largest_members": None}
+        headline = dict(whole["headline"]["all_members"])
+        del headline["largest_members"]
+        assert report["headline"]["all_members"].pop("largest_members") is None
         headline["gap_points"] = 100 * (headline["mean"] - headline["worst_decile"])
         assert report["headline"]["all_members"] == pytest.approx(headline, rel=0.002)
 

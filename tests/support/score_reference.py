@@ -99,7 +99,10 @@ class ReferenceReport:
             return not all(map(sum, evaluation.get("confusion_matrix", ())))
 
         members = [sources for sources, _ in self.known.values() if sources]
-        able_count = sum(name in s or not has_one_class(s.get("accuracy", {})) for s in members)
+        able_count = sum(
+            name in s or "balanced_accuracy" in s or not has_one_class(s.get("accuracy", {}))
+            for s in members
+        )
         count = len(self.list_sources(name))
         omitting_count = sum(
             "accuracy" in measure_scores(e)

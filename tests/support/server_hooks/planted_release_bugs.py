@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from fault_points import wrap_attribute
 
+from layerfair.aggregation import summarize_accuracies
 from layerfair.rounds.releases import reports, transitions
 from layerfair.rounds.releases.transitions import ReleaseChange
 from layerfair.server.api import releases
@@ -72,9 +73,15 @@ def plant_dropped_pair():
 
 
 def plant_score_without_worst_member():
-    wrap_attribute(reports, "summarize_accuracies")(
-        lambda summarize, accuracies: summarize(sorted(accuracies)[1:])
-    )
+    @wrap_attribute(reports._Scores, "summarize")
+    def summarize_scores(summarize, scores, reader):
+        summary = summarize(scores, reader)
+        accuracies = scores.table.list_values(lambda entry: entry.accuracy, includes_absent=False)
+        if reader.is_anonymous or len(accuracies) < 2:
+            return summary
+        return summary | {
+            "fairness_score": summarize_accuracies(sorted(accuracies)[1:]).fairness_score
+        }
 
 
 def plant_named_release_report():
