@@ -7,7 +7,7 @@
 - **Fix:** The round is aborted (`rounds/aborts.py`). Its updates are rejected, and its version can be neither released nor restored.
   A rollback to the latest version is refused until that has scores, since it would abort its own target. We first refused its release too,
   which broke the documented release of a version before its evaluations arrive.
-- **A round that has already closed** would add its step to the rejected updates, and so would a rollback that `round reject` cancels.
+- **A round that has already closed** would add its step to the rejected updates, and so would a rollback that `cluster reject-round` cancels.
   Either restores the version before the aborted one instead. Aborting every descendant was not chosen: after a cancelled rollback,
   no round would ever commit.
 - **A replacement** does not wait for scores, because it may correct a model that no member can load. Its file may derive from the aborted
