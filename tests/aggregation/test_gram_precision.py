@@ -1,6 +1,7 @@
 """The errors of Gram matrices and sketches do not reach the step."""
 
 import numpy as np
+import pytest
 from support.aggregation import compute_cosines
 from support.known_issues import check_promise, mark_known_issue
 from support.member_rounds import run_round
@@ -17,6 +18,45 @@ def test_cancelling_sign_compressed_updates_keep_the_cosine_bound():
         deltas[1] = -deltas[0]
         cosines.append(compute_cosines(deltas, run_round(aggregator, deltas)).min())
     assert min(cosines) >= -1e-6, f"the lowest cosine is {min(cosines):.3g}"
+
+
+def aggregate_deltas(deltas_by_name, **options):
+    """Return the result of a first round, whose weights are its step."""
+    weights = {name: np.zeros(deltas.shape[1]) for name, deltas in deltas_by_name.items()}
+    updates = [
+        MemberUpdate(f"m{index}", dict(zip(weights, arrays, strict=True)), 0.5, 100)
+        for index, arrays in enumerate(zip(*deltas_by_name.values(), strict=True))
+    ]
+    layers = {name: [name] for name in weights}
+    return FairAggregator(weights, layers=layers, tied_names=(), **options).aggregate(updates)
+
+
+@pytest.mark.parametrize("strategy", ["projected", "min-norm"])
+@pytest.mark.parametrize("size", [2, 60])
+def test_reported_min_cosine_is_that_of_the_step_if_updates_nearly_cancel(strategy, size):
+    errors = []
+    for generator in map(np.random.default_rng, range(30)):
+        deltas = generator.standard_normal((2, size), np.float32)
+        deltas[1] = 0.01 * deltas[1] - deltas[0]
+        result = aggregate_deltas({"w": deltas}, strategy=strategy)
+        if result.layers[0].status == "solved":
+            cosine = compute_cosines(deltas, result.weights["w"]).min()
+            errors.append(abs(result.layers[0].min_cosine - cosine))
+    assert len(errors) > 15
+    assert max(errors) < 5e-7
+
+
+@pytest.mark.parametrize("strategy", ["projected", "min-norm"])
+@pytest.mark.parametrize("scale", [1e-19, 1e-30, 1e-44])
+def test_negligible_layer_of_an_update_is_zero(strategy, scale):
+    first, second = 1 + 0.5 * np.random.default_rng(0).standard_normal((2, 3, 64))
+    negligible, zero = (
+        aggregate_deltas({"a": first * [[factor], [1], [1]], "b": second}, strategy=strategy)
+        for factor in (-scale, 0)
+    )
+    assert negligible.weights["a"].any()
+    assert negligible.layers == zero.layers
+    np.testing.assert_equal(negligible.weights, zero.weights)
 
 
 def test_sketched_step_has_the_length_of_the_exact_step():

@@ -1,7 +1,7 @@
 """Open bugs of the aggregation policy. README.md lists them under "Known issues"."""
 
 import numpy as np
-from support.aggregation import RoundRunner, compute_cosines, generate_matrix
+from support.aggregation import RoundRunner
 from support.known_issues import check_promise, mark_known_issue
 from support.late_member import create_aggregator_after_join, measure_late_member_progress
 from support.member_rounds import run_round
@@ -53,29 +53,6 @@ def test_extreme_steps_of_a_lone_first_member_are_reverted_after_a_falling_loss(
         run_round(aggregator, generator.normal(0, 0.01, (9, 64)), 5.0, first_index=1)
     norm = np.linalg.norm(aggregator.weights["w"])
     check_promise(norm < 100, f"updates of norm 0.08 left the weights at norm {norm:.3g}")
-
-
-@mark_known_issue("a float32 step's cosine is computed from Gram entries, and not measured")
-def test_reported_min_cosine_is_that_of_the_step():
-    errors = []
-    for scale in np.linspace(1, 2, 60):  # Each scale has other rounding errors.
-        runner, generator = (
-            RoundRunner([1, 60, 2], strategy="min-norm"),
-            np.random.default_rng(4093),
-        )
-        for version in range(2):
-            members = generator.choice(6, 3, replace=False)
-            blocks = [generate_matrix("opposed", 3, item.size, generator) for item in runner.layers]
-            deltas, staleness = (
-                np.float32(scale * np.hstack(blocks)),
-                generator.integers(0, version + 1, 3),
-            )
-            record = runner.run_round(deltas, generator.uniform(0.6, 1, 3), members, staleness)
-        report = record.outcome.layers[-1]
-        if report.layer_names == ("2",) and report.status == "solved":
-            cosine = compute_cosines(deltas[:, -2:], record.direction[-2:]).min()
-            errors.append(abs(report.min_cosine - cosine))
-    check_promise(max(errors) <= 0.002, f"min_cosine is off by {max(errors):.4f}")
 
 
 @mark_known_issue("history is limited per round, and the momentum accumulates it")

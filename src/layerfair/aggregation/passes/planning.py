@@ -23,7 +23,7 @@ from layerfair.aggregation.passes.records import (
     MeasuredStep,
     Refinement,
 )
-from layerfair.aggregation.passes.rounding import plan_rounding
+from layerfair.aggregation.passes.rounding import invert_constraint_norms, plan_rounding
 from layerfair.aggregation.records import Assessment, FloatArray, LayerSolution, RoundPlan
 from layerfair.aggregation.solvers.secant import apply_secants
 
@@ -58,6 +58,7 @@ def plan_steps(
             geometry = grams.get_geometry(indexes)
             step = LayerStep(solution, plan_rounding(plan, geometry, solution, bit_count))
             steps |= dict.fromkeys(indexes, _plan_refinement(geometry, step, None))
+        steps |= _plan_measurement(plan, grams, indexes, steps[indexes[0]])
     return steps
 
 
@@ -79,7 +80,17 @@ def replan_step(
         solution = replace(solution, momentum_product_error=error)
     rounding = plan_rounding(plan, geometry, solution, rounding.min_bit_count, rounding.min_margin)
     step = _plan_refinement(geometry, LayerStep(solution, rounding), measured)
-    return dict.fromkeys(measured.layer_indexes, step)
+    return _plan_measurement(plan, grams, measured.layer_indexes, step)
+
+
+def _plan_measurement(
+    plan: RoundPlan, grams: PartitionGrams, indexes: Sequence[int], step: LayerStep | None
+) -> dict[int, LayerStep | None]:
+    """Measure an exact direction too: if rows nearly cancel, Gram entries misstate its cosines."""
+    if step and not step.rounding and (report := step.solution.report):
+        inverse_norms = invert_constraint_norms(plan, report, grams.compute_norms(indexes))
+        step = replace(step, exact_inverse_norms=inverse_norms)
+    return dict.fromkeys(indexes, step)
 
 
 def _measure_momentum_error(

@@ -30,6 +30,12 @@ class LayerSum:
         return vectors[len(vectors) - self.measured_count :]
 
 
+def compute_constraint_cosines(products: FloatArray, inverse_norms: FloatArray) -> FloatArray:
+    """Return a vector's cosines with the constraints, given its row of a pass's products."""
+    cosines = products[:-1] * inverse_norms / (np.sqrt(products[-1]) or 1.0)
+    return np.asarray(cosines[inverse_norms > 0])
+
+
 @dataclass(frozen=True)
 class Rounding:
     bit_count: int
@@ -43,9 +49,7 @@ class Rounding:
     min_margin: float
 
     def compute_cosines(self, products: FloatArray) -> FloatArray:
-        """Return a vector's cosines with the constraints, given its row of a pass's products."""
-        cosines = products[:-1] * self.inverse_norms / (np.sqrt(products[-1]) or 1.0)
-        return np.asarray(cosines[self.inverse_norms > 0])
+        return compute_constraint_cosines(products, self.inverse_norms)
 
 
 @dataclass(frozen=True)
@@ -69,6 +73,8 @@ class LayerStep:
     solution: LayerSolution
     rounding: Rounding | None = None
     refinement: Refinement | None = None
+    exact_inverse_norms: JsonFloat64Array | None = None
+    """As in `Rounding`, for a trainable layer without one. Its report gets the measured cosine."""
 
     @property
     def coefficients(self) -> FloatArray:
@@ -84,7 +90,8 @@ class LayerStep:
             coefficients, is_candidate = self.coefficients.astype(np.float32)[None], True
             measured_count = 1
         if not rounding:
-            return LayerSum(coefficients, EXACT_BIT_COUNT, 0.0, is_candidate, 0)
+            measured_count = int(self.exact_inverse_norms is not None)
+            return LayerSum(coefficients, EXACT_BIT_COUNT, 0.0, is_candidate, measured_count)
         return LayerSum(
             coefficients, rounding.bit_count, rounding.max_scale, is_candidate, measured_count
         )

@@ -43,6 +43,13 @@ def has_guarantee(report: LayerReport) -> bool:
     return report.min_cosine >= MIN_COSINE
 
 
+def invert_constraint_norms(plan: RoundPlan, report: LayerReport, norms: FloatArray) -> FloatArray:
+    """Return the inverse `norms` of the live rows that are not relaxed, and 0 for other rows."""
+    relaxed_ids = set(report.relaxed_member_ids)
+    is_live = [row.kind == "live" and row.member_id not in relaxed_ids for row in plan.rows]
+    return np.where(is_live, invert_norms(norms), 0.0)
+
+
 def plan_rounding(
     plan: RoundPlan,
     geometry: Geometry,
@@ -53,10 +60,8 @@ def plan_rounding(
     """Choose the fewest bits whose margin is affordable. Return None for an exact direction."""
     if not (report := solution.report) or not solution.length:
         return None
-    size, relaxed_ids = geometry.size, set(report.relaxed_member_ids)
-    is_live = [row.kind == "live" and row.member_id not in relaxed_ids for row in plan.rows]
-    is_constraint = np.array(is_live) & (geometry.norms > 0)
-    inverse_norms = invert_norms(geometry.norms) * is_constraint
+    size, inverse_norms = geometry.size, invert_constraint_norms(plan, report, geometry.norms)
+    is_constraint = inverse_norms > 0
     multipliers = np.zeros_like(inverse_norms)
     for bit_count in (count for count in _BIT_COUNTS if count >= min_bit_count):
         # A power of sqrt(2), so that rounding errors in a replay's Gram matrix rarely change it.

@@ -7,7 +7,13 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from layerfair.aggregation.passes.planning import group_layers
-from layerfair.aggregation.passes.records import LayerStep, LayerSum, MeasuredStep, Rounding
+from layerfair.aggregation.passes.records import (
+    LayerStep,
+    LayerSum,
+    MeasuredStep,
+    Rounding,
+    compute_constraint_cosines,
+)
 from layerfair.aggregation.passes.rounding import has_guarantee
 from layerfair.aggregation.records import FloatArray, LayerReport, LayerSolution
 from layerfair.aggregation.solvers.conflict_check import MIN_COSINE
@@ -52,9 +58,10 @@ class RoundPasses:
         unfinished = []
         for indexes in group_layers({i: self._steps[i].solution for i in sorted(self.pending)}):
             step, layer_sum = self._steps[indexes[0]], self.pending[indexes[0]]
-            if not (step.rounding and step.solution.report):
-                continue
             totals = np.sum([products[index] for index in indexes if index in products], axis=0)
+            if not (step.rounding and step.solution.report):
+                self._steps |= dict.fromkeys(indexes, _record_exact_cosine(step, totals))
+                continue
             if layer_sum.is_candidate:
                 report = _measure_report(step.solution.report, step.rounding, layer_sum, totals)
                 is_conflict_free = report.min_cosine >= _MIN_MEASURED_COSINE
@@ -78,6 +85,14 @@ class RoundPasses:
             products = np.vstack([previous.products, products])
         self._measured[indexes] = MeasuredStep(indexes, step, coefficients, products)
         return self._measured[indexes]
+
+
+def _record_exact_cosine(step: LayerStep, products: FloatArray) -> LayerStep:
+    if step.exact_inverse_norms is None or step.solution.report is None:
+        return step
+    cosines = compute_constraint_cosines(products[-1], step.exact_inverse_norms)
+    report = replace(step.solution.report, min_cosine=float(cosines.min(initial=1.0)))
+    return replace(step, solution=replace(step.solution, report=report))
 
 
 def _measure_report(
