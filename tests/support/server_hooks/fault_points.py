@@ -62,6 +62,8 @@ def wrap_attribute(owner, name):
 
 
 def name_transaction(transaction):
+    if "committed" in transaction.puts and "open-round" not in transaction.puts:
+        return "commit"  # An abort also rewrites "published".
     for keys, step_by_prefix in (
         (transaction.puts, STEP_BY_PUT_PREFIX),
         (transaction.deletes, STEP_BY_DELETE_PREFIX),
