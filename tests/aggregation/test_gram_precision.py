@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 from support.aggregation import compute_cosines
-from support.known_issues import check_promise, mark_known_issue
 from support.member_rounds import run_round
 
 from layerfair import Encodings, Evaluation, FairAggregator, MemberUpdate
@@ -91,8 +90,7 @@ def measure_steps_with_late_updates(step_encoding):
     return np.array(lengths)
 
 
-@mark_known_issue("with late updates, the correction of the sketched alignment is approximate")
 def test_sketched_step_has_the_length_of_the_exact_step_with_late_updates():
     ratios = measure_steps_with_late_updates("int8") / measure_steps_with_late_updates("float32")
     error = np.abs(ratios - 1).max()
-    check_promise(error < 0.005, f"the lengths differ by {error:.1%}")
+    assert error < 0.005, f"the lengths differ by {error:.1%}"

@@ -179,6 +179,8 @@ def solve_trainable(
     )
     live_mean = problem.compute_fair_mean(use_history=False)
     solution = _solve_problem(problem, geometry, live_mean, report)
+    if parts := solution.sketched_parts:
+        solution = replace(solution, sketched_parts=_add_punctual_mean(plan, parts))
     coefficients = np.array(solution.coefficients) * norms
     suspect_products = {
         update.member_id: float(norms[index] * (cosines[index] @ coefficients))
@@ -194,6 +196,15 @@ def solve_trainable(
         member_ids = tuple(plan.updates[index].member_id for index in np.flatnonzero(is_blocking))
         solution = replace(solution, blocking_member_ids=member_ids)
     return replace(solution, suspect_products=suspect_products)
+
+
+def _add_punctual_mean(plan: RoundPlan, parts: SketchedParts) -> SketchedParts:
+    """Put the part of the live mean first whose exact products correct the alignment."""
+    mean = parts.means[0].copy()
+    mean[: len(plan.updates)] *= [u.base_version == plan.state.version for u in plan.updates]
+    if np.array_equal(mean, parts.means[0]):
+        return parts
+    return replace(parts, means=np.vstack([mean, parts.means]))
 
 
 def _solve_problem(
