@@ -163,7 +163,9 @@ def publish_round(
 
 
 def list_version_records(published: Published) -> dict[str, bytes]:
-    retained = RetainedVersion(published.version, published.model, published.published_at)
+    retained = RetainedVersion(
+        published.version, published.model, published.published_at, is_aborted=published.is_aborted
+    )
     return {
         build_key(keys.VERSIONS, published.version): encode_json(retained),
         build_key(keys.DIGESTS, published.version): published.model.digest.encode(),
