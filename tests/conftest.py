@@ -2,12 +2,23 @@ import gc
 import os
 
 import pytest
+from support.tiers import TIERS, TierFilter
 
 from layerfair.cluster import ports
 from layerfair.metadata.sqlite import SqliteStore, create_database
 
 
-def pytest_configure():
+def pytest_addoption(parser):
+    parser.addoption("--tier", choices=TIERS, default="all", help="see CONTRIBUTING.md")
+
+
+def pytest_configure(config):
+    assign_worker_ports()
+    if (tier := config.getoption("tier")) != "all":
+        config.pluginmanager.register(TierFilter(tier))
+
+
+def assign_worker_ports():
     """Give each worker its own ports, since a test may release a block and reserve it again.
 
     They are above those of the commands that tests run, and below Linux's ephemeral ports.

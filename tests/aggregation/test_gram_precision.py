@@ -8,6 +8,7 @@ from support.member_rounds import run_round
 from layerfair import Encodings, Evaluation, FairAggregator, MemberUpdate
 
 
+@pytest.mark.slow
 def test_cancelling_sign_compressed_updates_keep_the_cosine_bound():
     aggregator, generator = FairAggregator({"w": np.zeros(1000)}), np.random.default_rng(0)
     cosines = []
@@ -58,6 +59,7 @@ def test_negligible_layer_of_an_update_is_zero(strategy, scale):
     np.testing.assert_equal(negligible.weights, zero.weights)
 
 
+@pytest.mark.slow
 def test_sketched_step_has_the_length_of_the_exact_step():
     size, lengths = 131_072, {}
     scales = np.float32(1e-3 / (1 + np.arange(size) / 20_000))

@@ -33,6 +33,7 @@ def evaluate_fraud_model(weights, features, labels):
 
 @each_mode
 @pytest.mark.parametrize("seed", range(2))
+@pytest.mark.slow
 def test_training_adapts_to_new_fraud_patterns_although_the_unweighted_loss_rises(is_paired, seed):
     generator = np.random.default_rng(seed)
     patterns = 1.3 * generator.standard_normal((7, 20))
@@ -109,6 +110,7 @@ def test_decline_from_an_early_minimum_is_restored(is_paired, growth, max_loss):
 
 
 @each_mode
+@pytest.mark.slow
 def test_member_that_joins_with_new_classes_causes_no_restore(is_paired):
     digits = load_digits()
     features, targets = np.c_[digits.data / 16, np.ones(len(digits.data))], digits.target

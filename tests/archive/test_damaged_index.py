@@ -34,6 +34,7 @@ def list_queries(index, member_id):
     ]
 
 
+@pytest.mark.slow
 def test_no_flipped_bit_changes_an_answer(tmp_path):
     rounds = {number: create_round([0.5, 0.75], 1, number) for number in (1, 2, 3)}
     segment = b"".join(

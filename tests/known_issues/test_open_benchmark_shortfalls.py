@@ -36,6 +36,7 @@ def gradient_release():
 
 
 @mark_known_issue("a group is learned only in the rounds that it attends")
+@pytest.mark.slow
 def test_rarely_attending_groups_end_within_five_points_of_pooled_training(gradient_release):
     gap = run_scenario(ADAMW_SCENARIO, "pooled").final.worst_decile - gradient_release.worst_decile
     check_promise(gap <= 0.05, f"the worst 10% trail pooled training by {100 * gap:.1f} points")

@@ -1,6 +1,7 @@
 """Open bugs of the aggregation policy. README.md lists them under "Known issues"."""
 
 import numpy as np
+import pytest
 from support.aggregation import RoundRunner
 from support.known_issues import check_promise, mark_known_issue
 from support.late_member import create_aggregator_after_join, measure_late_member_progress
@@ -70,6 +71,7 @@ def test_accumulated_history_share_is_bounded_if_live_updates_alternate():
 
 
 @mark_known_issue("a comparison cannot measure absent members, and training forgets them")
+@pytest.mark.slow
 def test_release_keeps_the_worst_decile_while_groups_are_absent():
     result = run_simulation(build_federation("long-absence", 9009), "fair", 400)
     scores = np.array([point.worst_decile for point in result.release_checkpoints])
@@ -78,6 +80,7 @@ def test_release_keeps_the_worst_decile_while_groups_are_absent():
 
 
 @mark_known_issue("a dishonest member with a high loss looks like one that joined late")
+@pytest.mark.slow
 def test_late_member_with_inverted_labels_costs_the_others_at_most_two_points():
     # One seed's cost depends on rounding errors, so check all seeds of the benchmark.
     seeds = range(3000, 3005)

@@ -114,6 +114,7 @@ async def read_facts(store):
 
 
 @pytest.mark.parametrize("seed", range(4))
+@pytest.mark.slow
 async def test_facts_never_change_and_receipts_match_reports(store, seed):
     await initialize_deployment(store)
     generator, actors, in_flight, facts = random.Random(seed), [], [], {}

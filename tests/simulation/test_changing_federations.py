@@ -28,12 +28,14 @@ def create_late_member_scenario(member_count, join_round):
 
 
 @pytest.mark.parametrize("member_count", [5, 40])
+@pytest.mark.slow
 def test_member_that_joins_a_converged_model_gains_as_much_as_from_a_plain_mean(member_count):
     scenario = create_late_member_scenario(member_count, join_round=100)
     fair, uniform = (get_last_checkpoint(scenario, name) for name in ("fair", "uniform"))
     assert fair.minority_mean >= max(0.8, uniform.minority_mean)
 
 
+@pytest.mark.slow
 def test_negating_member_does_not_keep_a_converged_model_from_serving_a_late_member():
     scenario = replace(create_late_member_scenario(40, join_round=200), learning_rate=0.05)
     honest, attacked = (
@@ -52,6 +54,7 @@ def test_no_score_is_behind_uniform_averaging_five_rounds_after_all_labels_shift
         assert getattr(fair, name) > getattr(uniform, name) - 0.02
 
 
+@pytest.mark.slow
 def test_negating_member_with_16_times_the_rows_does_not_block_a_small_network():
     data = replace(
         DEMO.data,

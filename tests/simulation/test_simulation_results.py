@@ -46,6 +46,7 @@ def create_quadratic_federation(learning_rate, member_count=10, minority_count=2
 
 
 @pytest.mark.parametrize("send_evaluations", [True, False])
+@pytest.mark.slow
 def test_defaults_lift_the_worst_members_of_the_demo(send_evaluations):
     federation = build_federation("demo")
     fair = run_simulation(federation, options={"send_evaluations": send_evaluations})
@@ -64,6 +65,7 @@ def test_aggregator_option_changes_the_steps(options):
     assert run_simulation(federation, round_count=5, options=options) != default
 
 
+@pytest.mark.slow
 def test_two_attackers_are_named_and_cost_little():
     clean = run_simulation(build_federation("demo"))
     attacked = run_simulation(build_federation(replace(SCENARIOS["demo"], attack=Attack(2))))

@@ -112,6 +112,7 @@ def test_released_aggregator_file_is_loaded(release, tmp_path):
     np.testing.assert_equal(restored.weights, load_file(tmp_path / "version-5.safetensors"))
 
 
+@pytest.mark.slow
 def test_released_best_version_is_loaded(tmp_path):
     extract_fixture("0.2.0", "servers-1", tmp_path)
     best = load_best_version(tmp_path / "deployment/members" / derive_directory_name("Tromsø/2"))
