@@ -108,7 +108,11 @@ def test_frozen_tensors_never_travel_and_tied_ones_travel_once(tmp_path):
     embedding = np.random.default_rng(0).standard_normal(300_001, np.float32)
     weights = {"base.weight": np.ones(2_000_000, np.float32), "a.bias": np.zeros(3, np.float32)}
     weights |= {"input.weight": embedding, "output.weight": embedding}
-    write_model(weights, tmp_path / "model", {"layerfair.frozen": json.dumps(["base.weight"])})
+    metadata = {
+        "layerfair.frozen": json.dumps(["base.weight"]),
+        "layerfair.tied": json.dumps([["input.weight", "output.weight"]]),
+    }
+    write_model(weights, tmp_path / "model", metadata)
     rounds = RoundSettings(**FAST_ROUNDS)
     with LocalCluster.create(
         tmp_path, tmp_path / "model", 1, ["member-001"], rounds=rounds, cpu_count=2

@@ -17,7 +17,8 @@ from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.member_list import generate_member_ids
 from layerfair.cluster.provisioning import Deployment
 from layerfair.config import RoundSettings
-from layerfair.tensors.model_file import write_model
+from layerfair.tensors.grouping import find_equal_names
+from layerfair.tensors.model_file import TIED_METADATA_KEY, write_model
 
 
 def create_small_weights():
@@ -30,10 +31,13 @@ def start_cluster(directory, weights=None, server_count=1, member_count=3, **set
     """Return a provisioned LocalCluster, which runs inside a `with` block.
 
     `settings` are fields of RoundSettings or arguments of LocalCluster.create.
+    Equal tensors of `weights` are declared tied.
     """
     directory.mkdir(parents=True, exist_ok=True)
     model_path = directory / "initial.safetensors"
-    write_model(create_small_weights() if weights is None else weights, model_path)
+    weights = create_small_weights() if weights is None else weights
+    groups = find_equal_names(weights)
+    write_model(weights, model_path, {TIED_METADATA_KEY: json.dumps(groups)} if groups else None)
     round_values = {"round_seconds": 1, "evaluation_timeout": 1} | {
         name: settings.pop(name) for name in RoundSettings.model_fields if name in settings
     }
