@@ -5,6 +5,8 @@ scratch copy of the policy without outliers, guard or releases, scored on a movi
 trained in Numba, so a run took 1 to 10 s instead of 15 to 50. Scratch tasks: `calm` is `drift` without shifts,
 `sadam` a 120-member `wabash-adamw`, and `mlarge` is `large` with 14 layers of width 64.
 
+Absences of days are in [long-absence-designs.md](long-absence-designs.md).
+
 ## Problem
 
 On seeds 2000-2009, `deep` was 4.2 points behind policy version 3 and `bookings-kinds` 6.8. The median gap closed was 75%.
