@@ -114,7 +114,7 @@ def test_pending_rollback_is_marked_before_and_after_its_publication(page, clust
     injector.resume()
     commit_requested_version(cluster, 3)
     expect(page.locator("#round")).to_have_value("3")
-    assert list_chart_symbols(page) == ["▼", "▽"]
+    assert list_chart_symbols(page) == ["▼", "▽", "○"]
     assert "Committed early, because a rollback was pending" in read_tooltip(page, 2)
 
 

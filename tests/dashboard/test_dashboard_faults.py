@@ -83,7 +83,10 @@ def test_status_is_true_during_a_partition_and_disk_faults(request, tmp_path):
     page = request.getfixturevalue("page")
     with start_testbed(tmp_path, 3, 20_000, use_namespaces=True) as testbed:
         sign_in(page, testbed.servers[0].url, testbed.cluster.admin_kit, "cluster")
+        badges = ["3 of 3 servers healthy"]
         for check_fault in (check_partition, check_full_disks, check_stalled_disk):
             check_fault(page, testbed)
-            expect(page.locator("#status-bar .badge")).to_have_text(["3 of 3 servers healthy"])
+            if check_fault is check_full_disks:  # That member sends no further upload.
+                badges.append("Uploads of 1 member refused")
+            expect(page.locator("#status-bar .badge")).to_have_text(badges)
             expect(page.locator("#outage")).to_be_hidden()

@@ -8,6 +8,7 @@ from support.cluster import start_cluster
 from support.commands import add_credential, read_json, run_command
 from support.injection import Injector
 from support.members import publish_next_version
+from support.raw_api import connect_members
 
 from layerfair import Client
 from layerfair.client import Transport
@@ -97,3 +98,29 @@ def test_revoked_member_is_signed_out(page, tmp_path):
         transport.request_json("POST", "/v1/admin/members/revoke", body={"member_id": "member-002"})
         expect(page.locator("#sign-in-error")).to_contain_text("revoked")
         expect(page.locator("#application")).to_be_hidden()
+
+
+def test_late_evaluation_appears_at_the_next_refresh(page, tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.01) as cluster:
+        member, late, _ = connect_members(cluster)
+        member.wait_for_report((model := member.complete_round()).version)
+        page.clock.install(time=0)
+        page.clock.pause_at(3600)
+        sign_in(page, cluster.servers[0].url, cluster.admin_kit)
+        assert "1 of 3 evaluated" in page.inner_text("#overview-tiles")
+        assert late.put_evaluation(model).status == 204
+        page.clock.run_for(5000)
+        expect(page.locator("#overview-tiles")).to_contain_text("2 of 3 evaluated")
+
+
+def test_refused_uploads_and_their_cause_are_shown_until_one_is_acknowledged(page, tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.01, max_staleness=1) as cluster:
+        member, stale, _ = connect_members(cluster)
+        models = [member.complete_round() for _ in range(4)]
+        assert stale.put_update("stale", models[0]).problem == (409, "stale_update")
+        sign_in(page, cluster.servers[0].url, cluster.admin_kit)
+        expect(page.locator("#status-bar")).to_contain_text("Uploads of 1 member refused")
+        page.locator("#refusals summary").click()
+        assert re.match("member-002: 1 upload .*max_staleness", page.inner_text("#refusal-list"))
+        stale.complete_round()
+        expect(page.locator("#refusals")).to_be_hidden()

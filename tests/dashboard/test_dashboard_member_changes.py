@@ -45,8 +45,8 @@ def test_member_that_omits_a_named_score_keeps_its_current_interval(page, cluste
     commit_next_version(cluster, {"member-002": {"metrics": {"auc": 0.9}}, "member-001": {}})
     sign_in(page, cluster.servers[0].url, cluster.admin_kit, "members")
     text = page.locator("#member-rows tr", has_text="member-001").inner_text()
-    assert "(0.7000)" in text
-    assert "71.1% to 86.7%" in text
+    assert "(70.0%)" in text
+    assert "accuracy 71.1% to 86.7%" in text
 
 
 def test_revocation_is_marked_although_a_revoked_member_returns(page, cluster):
@@ -72,8 +72,9 @@ def test_changed_report_visibility_is_marked(page, cluster):
 
 
 def test_csv_has_the_interval_of_a_member_without_a_confusion_matrix(page, cluster):
-    evaluations = {"member-001": {}, "member-002": create_evaluation(1000, 0.9, 0.5, 0.8)}
-    commit_next_version(cluster, evaluations)
+    evaluations = dict.fromkeys(cluster.member_kits, create_evaluation(1000, 0.9, 0.5, 0.8))
+    run_command(cluster.admin_kit, "cluster", "set", "primary_metric=balanced_accuracy")
+    commit_next_version(cluster, evaluations | {"member-001": {}})
     members = RawApi(cluster.admin_kit).wait_for_report(1)["members"]
     sign_in(page, cluster.servers[0].url, cluster.admin_kit)
     open_page(page, "members")
@@ -88,16 +89,18 @@ def test_member_sees_its_own_scores_without_their_statistics(page, cluster):
     evaluation, kit = create_evaluation(1000, 0.9, 0.5, 0.76), cluster.member_kits["member-001"]
     commit_next_version(cluster, dict.fromkeys(("member-002", "member-001"), evaluation))
     report = RawApi(kit).get_json("/v1/reports/1")
-    assert ("recall" in report["scores"], report["metrics"]) == (False, {})
+    assert ("recall" in report["scores"], list(report["metrics"])) == (False, ["auc"])
     sign_in(page, cluster.servers[0].url, kit, "members")
     row = next(r for r in download_rows(page, "Download CSV") if r["member_id"] == "member-001")
     assert (row["recall"], row["metric:auc"]) == ("0.5", "0.76")
-    for text in ("50.0%", "4.8%", "0.7600"):
+    for text in ("50.0%", "4.8%", "76.0%"):
         expect(page.locator("#member-rows tr", has_text="member-001")).to_contain_text(text)
     open_page(page, "overview")
     page.get_by_label("Metric").select_option("recall")
     expect(page.locator("#own-standing")).to_contain_text("Your recall is 50.0%.")
-    page.get_by_label("Metric").select_option(label="auc")
-    expect(page.locator("#own-standing")).to_contain_text("Your auc is 0.7600.")
+    page.get_by_label("Metric").select_option(label="AUC")
+    expect(page.locator("#own-standing")).to_contain_text("Your AUC is 76.0%")
     commit_next_version(cluster, {"member-002": evaluation})
-    expect(page.locator("#own-standing")).to_contain_text("Your auc was 0.7600 on version 1.")
+    expect(page.locator("#own-standing")).to_contain_text(
+        "AUC was 76.0% on version 1, 1 round earlier."
+    )

@@ -108,22 +108,18 @@ def test_releases_are_marked_in_the_round_in_which_they_were_made(page, cluster,
 def test_card_and_command_describe_the_same_headline(page, cluster, driver):
     evaluations = [
         {"accuracy": 0.86, "confusion_matrix": [[81, 9], [5, 5]]},
-        {"accuracy": 0.9},
+        {"accuracy": 0.9, "confusion_matrix": [[81, 9], [1, 9]]},
         {"accuracy": 1, "confusion_matrix": [[100, 0], [0, 0]]},
         {"sample_count": 0, "loss": None},  # Its last known accuracy is 80%.
     ]
     release_first_candidate(driver, evaluations)
     card = open_releases(page, cluster)
-    expect(card).to_contain_text(
-        "Balanced accuracy, or accuracy without a confusion matrix, of the 3 members with a "
-        "known score: worst 10% 70.0%, mean 80.0%"
-    )
-    expect(page.locator("#release-rows")).to_contain_text(
-        "The figures cover 3 members with a known score, and use the accuracy of 2 without"
-    )
+    text = "accuracy of the 2 members with a known score: worst 10% 70.0%, mean 80.0%"
+    expect(card).to_contain_text(f"Balanced {text}")
+    expect(page.locator("#release-rows")).to_contain_text("cover 2 members with a known score.")
     output = run_command(cluster.admin_kit, "report", "--release", 1)
-    assert "of the 3 members with a known score: worst 10% 70.0%, mean 80.0%" in output
-    assert "use the accuracy of 2 members without a confusion matrix" in output
+    assert f"balanced {text}" in output
+    assert "omit 2 members with no balanced accuracy" in output
 
 
 def test_open_tab_drops_the_names_when_reports_become_anonymous(page, cluster, driver):

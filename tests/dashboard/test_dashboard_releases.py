@@ -31,7 +31,8 @@ def test_member_sees_the_release_its_own_scores_and_why_a_candidate_lost(page, c
     sign_in(page, cluster.servers[0].url, cluster.member_kits["member-001"])
     expect(card).to_contain_text("There is no release yet")
     winner, loser = driver.decide_candidate(0.9), driver.decide_candidate(0.86, 0.88)
-    expect(card).to_contain_text(f"(version {loser['version']}) lost: {loser['reason']}")
+    reason = driver.get_status(driver.member)["last_candidate"]["reason"]
+    expect(card).to_contain_text(f"(version {loser['version']}) lost: {reason}")
     expect(card).to_contain_text(
         re.compile(rf"Release 1 \(version {winner['version']}\) is .*minutes? old")
     )

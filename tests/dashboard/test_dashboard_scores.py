@@ -56,6 +56,8 @@ def open_round(page, cluster, round_number, page_name="overview", kit=None):
 
 def test_figures_with_absent_members_lead_for_every_metric(page, cluster):
     open_round(page, cluster, ABSENCE_ROUND)
+    expect(page.locator("#overview-tiles")).to_contain_text("AUC; 95.0% without absent members")
+    page.get_by_label("Metric").select_option("balanced_accuracy")
     expect(get_tile_value(page, "Worst 10%")).to_have_text("55.0%")
     expect(get_tile_value(page, "Gap")).to_have_text("35.0")
     expect(page.locator("#overview-tiles")).to_contain_text("Balanced accuracy; 90.0% without")
@@ -65,10 +67,10 @@ def test_figures_with_absent_members_lead_for_every_metric(page, cluster):
     expect(page.locator("#accuracy-chart .tooltip")).to_contain_text("Worst 10% 55.0%")
     page.get_by_label("Metric").select_option("recall")
     expect(get_tile_value(page, "Worst 10%")).to_have_text("20.0%")
-    page.get_by_label("Metric").select_option(label="auc")
-    expect(get_tile_value(page, "Lowest 10%")).to_have_text("0.6000")
+    page.get_by_label("Metric").select_option(label="AUC")
+    expect(get_tile_value(page, "Worst 10%")).to_have_text("60.0%")
     open_page(page, "rounds")
-    expect(page.locator("#round-rows .is-selected")).to_contain_text("55.0%")
+    expect(page.locator("#round-rows .is-selected")).to_contain_text("60.0%")
 
 
 def test_csv_matches_the_filtered_table_and_can_keep_ids_as_text(page, cluster):
@@ -136,7 +138,9 @@ def test_rounds_without_accuracies_render(page, cluster, member_id, round_number
     open_round(page, cluster, round_number, kit=cluster.member_kits.get(member_id))
     expect(page.locator("main")).to_contain_text(expected_text)
     if round_number == REGRESSION_ROUND:
-        expect(get_tile_value(page, "Lowest 10%")).to_have_text("-2.000")
+        expected_decile = "\N{EN DASH}" if member_id else "-2.000"  # The others' are private.
+        expect(get_tile_value(page, "Lowest 10%")).to_have_text(expected_decile)
+        assert ("Your <b>r2 is -1.000." in page.inner_text("main")) == bool(member_id)
         expect(page.locator("#history-title")).to_have_text("<b>r2 by round")
     for page_name in REPORT_PAGE_NAMES:
         open_page(page, page_name)
@@ -178,8 +182,9 @@ def test_frozen_layers_outliers_and_new_members_distort_no_figure(page, tmp_path
 
 def test_confusion_matrix_of_one_class_measures_no_balanced_accuracy(page, tmp_path):
     one_class = {"accuracy": 1, "sample_count": 60, "confusion_matrix": [[60, 0], [0, 0]]}
-    evaluations = {"member-001": one_class, "member-002": create_evaluation(1000, 0.9, 0.5, 0.8)}
-    with start_cluster(tmp_path, round_seconds=0.01) as cluster:
+    others = dict.fromkeys(("member-002", "member-003"), create_evaluation(1000, 0.9, 0.5, 0.8))
+    evaluations = {"member-001": one_class} | others
+    with start_cluster(tmp_path, round_seconds=0.01, primary_metric="balanced_accuracy") as cluster:
         kit = cluster.admin_kit
         for member_ids in (evaluations, ["member-002"]):
             version = commit_next_version(cluster, {k: evaluations[k] for k in member_ids}).version
@@ -187,7 +192,8 @@ def test_confusion_matrix_of_one_class_measures_no_balanced_accuracy(page, tmp_p
             prefix = "" if "member-001" in member_ids else "last_known_"
             assert report["members"]["member-001"][f"{prefix}balanced_accuracy"] is None
             assert report["headline"]["all_members"]["mean"] == pytest.approx(0.7)
-        assert "100.0% at version" not in run_command(kit, "report")
+        output = " ".join(run_command(kit, "report").split())
+        assert not re.search("(?<!accuracy )100.0% at version", output)
         open_round(page, cluster, 1, "members")
         row = page.locator("tr", has_text="member-001")
         expect(row.get_by_text("100.0%", exact=True)).to_have_count(1)

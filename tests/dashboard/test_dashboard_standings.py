@@ -59,17 +59,21 @@ def test_rank_compares_accuracies_at_the_same_precision(page, tmp_path):
 
 
 def test_accuracy_is_never_called_balanced_accuracy(page, tmp_path):
-    balanced = {"member-002": create_evaluation(1000, 0.9, 0.5, 0.8)}
+    balanced = dict.fromkeys(("member-002", "member-003"), create_evaluation(1000, 0.9, 0.5, 0.8))
     with start_cluster(
-        tmp_path, round_seconds=0.01, evaluation_timeout=120, report_visibility="named"
+        tmp_path,
+        round_seconds=0.01,
+        evaluation_timeout=120,
+        report_visibility="named",
+        primary_metric="balanced_accuracy",
     ) as cluster:
         commit_next_version(cluster, {"member-001": {"accuracy": 0.97}} | balanced)
         sign_in(page, cluster.servers[0].url, cluster.member_kits["member-001"])
         assert "balanced accuracy is" not in page.inner_text("#own-standing")
         assert "Your accuracy is 97.0%" in page.inner_text("#own-standing")
         assert "accuracy 97.0%" in page.inner_text("#lowest-members")
-        assert "You" not in page.inner_text("#accuracy-chart .legend")
-        note = "use the accuracy of 1 member without a confusion matrix"
+        assert page.inner_text("#accuracy-chart .legend .purple") == "You (accuracy)"
+        note = "omit 1 member with no balanced accuracy"
         assert note in page.inner_text("main")
         open_page(page, "members")
         assert page.locator("#member-rows .is-selected td").nth(1).inner_text() == "\N{EN DASH}"

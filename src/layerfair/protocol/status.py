@@ -136,6 +136,8 @@ class Status(_Document):
     """Inclusive ranges of the current model's versions that restores and rollbacks discarded."""
     restores: tuple[tuple[int, int], ...] = ()
     """(version, restored version) of the restores and rollbacks, oldest first."""
+    skipped_versions: tuple[tuple[int, int], ...] = ()
+    """Inclusive ranges of the numbers that restores from backups have skipped, since 0.5."""
     move: Move | None = None
     """A move in progress. Its state is "activated" if an old server forwarded this request."""
     lost_rounds: tuple[tuple[int, int], ...] = ()

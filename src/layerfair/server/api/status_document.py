@@ -115,6 +115,11 @@ def build_status(
         pending_rollback=rollback,
         discarded_versions=state.published.lineage.list_discarded_ranges(state.published.version),
         restores=state.published.lineage.restores,
+        skipped_versions=tuple(
+            (restored_version + 1, version - 1)
+            for version, restored_version, cause in state.published.lineage.entries
+            if cause == "backup" and restored_version is not None
+        ),
         replacement_version=state.replacement_version or state.open_round.schema_version or None,
         published_replacement_version=state.published.lineage.schema_version or None,
         move=find_record(snapshot, keys.MOVE, Move),

@@ -4,6 +4,7 @@ import { createSvgElement } from "./dom.js";
 
 const MARGIN = { top: 20, right: 20, bottom: 22, left: 50 };
 const PIXELS_PER_X_TICK = 70;
+const PIXELS_PER_CHARACTER = 8;
 const MIN_RELATIVE_STEP = 0.001;
 
 export function createScale([domainStart, domainEnd], [rangeStart, rangeEnd]) {
@@ -54,7 +55,11 @@ export function createPlot({ width, height, xDomain, minimumXStep, yTicks, forma
       createSvgElement("path", { class: "grid", d: `M${left},${scaleY(tick)}H${right}` }),
       createLabel(left - 6, scaleY(tick) + 4, "end", formatY(tick)),
     ]),
-    xTicks.map((tick) => createLabel(scaleX(tick), height - 5, "middle", formatX(tick))),
+    xTicks.map((tick) => {
+      const [x, text] = [scaleX(tick), formatX(tick)];
+      const maxX = width - (PIXELS_PER_CHARACTER * text.length) / 2;
+      return createLabel(Math.min(x, maxX), height - 5, "middle", text);
+    }),
   );
   return { svg, scaleX, scaleY, left, right, top, bottom };
 }

@@ -1,6 +1,7 @@
 // The events that move the curves, derived from consecutive report summaries.
 
 import { capitalizeText, formatCount } from "./format.js";
+import { isInRanges } from "./round-numbers.js";
 import { sortNumbers } from "./statistics.js";
 
 // A frequent kind gets only its symbol in a chart, and no row of its own among the older rounds.
@@ -8,6 +9,7 @@ export const EVENT_KINDS = {
   restore: { label: "Restore", color: "red", symbol: "▼" },
   pending: { label: "Rollback pending", color: "red", symbol: "▽" },
   abort: { label: "Round aborted", color: "red", symbol: "□" },
+  discard: { label: "Discarded", color: "gray", symbol: "○", isFrequent: true },
   replacement: { label: "Model replaced", color: "purple", symbol: "■" },
   members: { label: "Members revoked or added", color: "blue", symbol: "●" },
   settings: { label: "Setting changed", color: "gray", symbol: "▲" },
@@ -52,7 +54,7 @@ function describeRestore({ restored_version: version, restored_release: release 
 }
 
 /** Returns the texts of one round's events by kind. `previous` is undefined for the first. */
-function describeEvents(previous, summary) {
+function describeEvents(previous, summary, discardedRanges) {
   const rejectedCount = summary.rejected_update_count;
   return {
     restore: [describeRestore(summary)],
@@ -62,6 +64,7 @@ function describeEvents(previous, summary) {
         "Committed early, because a rollback was pending",
     ],
     abort: [summary.is_aborted && "Aborted, because no member had scored this version"],
+    discard: [isInRanges(summary.version, discardedRanges) && "Discarded by a later restore"],
     replacement: [summary.is_replacement && "An administrator replaced the model"],
     members: previous ? describeMemberChanges(previous, summary) : [],
     settings: previous ? describeSettingChanges(previous, summary) : [],
@@ -89,9 +92,12 @@ function listReleaseEvents(summaries, recentReleases) {
 }
 
 /** Returns a Map from round numbers to their events: {kind, text, detail}. */
-export function groupEventsByRound({ summaries, releases, pendingRollbackVersion }) {
+export function groupEventsByRound(reports) {
+  const { summaries, releases, pendingRollbackVersion, discardedRanges } = reports;
+  const listTexts = (summary, index) =>
+    Object.entries(describeEvents(summaries[index - 1], summary, discardedRanges));
   const events = summaries.flatMap((summary, index) =>
-    Object.entries(describeEvents(summaries[index - 1], summary)).flatMap(([name, texts]) =>
+    listTexts(summary, index).flatMap(([name, texts]) =>
       texts.filter(Boolean).map((text) => ({
         round: summary.round_number,
         kind: EVENT_KINDS[name],

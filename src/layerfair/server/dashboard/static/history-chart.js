@@ -11,6 +11,7 @@ import { changeView } from "./view.js";
 const PIXELS_PER_POINT = 4;
 const PIXELS_PER_Y_TICK = 36;
 const PIXELS_PER_SYMBOL = 11;
+const PIXELS_PER_DIGIT = 13;
 const MAX_MARKED_POINT_COUNT = 60;
 const KEY_STEPS = {
   ArrowLeft: -1,
@@ -25,16 +26,17 @@ const cursorRounds = new WeakMap();
 
 /** Returns the runs of consecutive buckets that have values, as points in pixels. */
 function listRuns(plot, summaries, getValue, bucketSize) {
+  const getPosition = (summary) => plot.positions.get(summary.round_number);
   const buckets = Map.groupBy(
     summaries.filter((summary) => getValue(summary) != null),
-    (summary) => Math.floor((summary.round_number - 1) / bucketSize),
+    (summary) => Math.floor((getPosition(summary) - 1) / bucketSize),
   );
   const runs = [];
   for (const [index, bucket] of buckets) {
     if (!buckets.has(index - 1)) runs.push([]);
     const values = bucket.map(getValue);
     const [low, high] = computeExtent(values).map(plot.scaleY);
-    const x = plot.scaleX(computeMean(bucket.map((summary) => summary.round_number)));
+    const x = plot.scaleX(computeMean(bucket.map(getPosition)));
     runs.at(-1).push({ x, y: plot.scaleY(computeMean(values)), low, high });
   }
   return runs;
@@ -76,22 +78,22 @@ function describeRound(summary, { series, events, formatValue }) {
   ];
 }
 
-/** Marks the events in `xDomain`, stacking symbols that coincide, and returns their kinds. */
-function addEventMarkers(plot, events, [firstRound, lastRound], hasSymbols) {
+/** Marks the plot's events, stacking symbols that coincide, and returns their kinds. */
+function addEventMarkers(plot, events, hasSymbols) {
   const visibleEvents = [...events.values()]
     .flat()
-    .filter(({ round }) => round >= firstRound && round <= lastRound);
+    .filter(({ round }) => plot.positions.has(round));
   const eventsByKind = Map.groupBy(visibleEvents, (event) => event.kind);
   const kinds = Object.values(EVENT_KINDS).filter((kind) => eventsByKind.has(kind));
   const symbolCounts = new Map();
-  const getColumn = ({ round }) => Math.round(plot.scaleX(round) / PIXELS_PER_SYMBOL);
+  const getColumn = ({ round }) => Math.round(plot.scaleRound(round) / PIXELS_PER_SYMBOL);
   for (const kind of kinds) {
     for (const [column, [{ round }]] of Map.groupBy(eventsByKind.get(kind), getColumn)) {
-      if (!kind.isFrequent) addMarker(plot, round, kind.color);
+      if (!kind.isFrequent) addMarker(plot, plot.positions.get(round), kind.color);
       if (!hasSymbols) continue;
       const row = symbolCounts.get(column) ?? 0;
       symbolCounts.set(column, row + 1);
-      const position = { x: plot.scaleX(round), y: plot.bottom - 3 - row * PIXELS_PER_SYMBOL };
+      const position = { x: plot.scaleRound(round), y: plot.bottom - 3 - row * PIXELS_PER_SYMBOL };
       plot.svg.append(
         createSvgElement("text", { class: `event ${kind.color}`, ...position }, kind.symbol),
       );
@@ -112,7 +114,7 @@ function attachCursor(container, plot, options) {
     cursorRounds.set(container, summary?.round_number);
     tooltip.hidden = !summary;
     if (!summary) return line.removeAttribute("d");
-    const x = plot.scaleX(summary.round_number);
+    const x = plot.scaleRound(summary.round_number);
     line.setAttribute("d", `M${x},${plot.top}V${plot.bottom}`);
     setChildren(tooltip, describeRound(summary, options));
     const left = x > plot.right / 2 ? x - tooltip.offsetWidth - 10 : x + 10;
@@ -121,7 +123,9 @@ function attachCursor(container, plot, options) {
 
   function moveCursorToPointer(event) {
     const x = event.clientX - plot.svg.getBoundingClientRect().left;
-    const distances = summaries.map((summary) => Math.abs(plot.scaleX(summary.round_number) - x));
+    const distances = summaries.map((summary) =>
+      Math.abs(plot.scaleRound(summary.round_number) - x),
+    );
     moveCursor(distances.indexOf(computeExtent(distances)[0]));
   }
 
@@ -152,7 +156,11 @@ function attachCursor(container, plot, options) {
  */
 export function renderHistoryChart(container, options) {
   const { summaries, series, height, selectedRound, includedValues = [], hasKey = true } = options;
-  const xDomain = [summaries[0].round_number, summaries.at(-1).round_number];
+  // The rounds are evenly spaced, so the numbers that a restore skipped take no room.
+  const start = summaries[0].round_number;
+  const positions = new Map(summaries.map((one, index) => [one.round_number, start + index]));
+  const xDomain = [start, start + summaries.length - 1];
+  const labelWidth = PIXELS_PER_DIGIT * String(summaries.at(-1).round_number).length;
   const values = series
     .flatMap(({ getValue }) => summaries.map(getValue))
     .filter((value) => value != null)
@@ -162,19 +170,20 @@ export function renderHistoryChart(container, options) {
     width: container.clientWidth,
     height,
     xDomain,
-    minimumXStep: 1,
+    minimumXStep: Math.max(1, (summaries.length * labelWidth) / Math.max(1, container.clientWidth)),
     yTicks: listTicks(extent, height / PIXELS_PER_Y_TICK, options.minimumTickStep),
-    formatX: String,
+    formatX: (position) => String(summaries[position - start].round_number),
     formatY: options.formatTick ?? options.formatValue,
   });
+  Object.assign(plot, { positions, scaleRound: (round) => plot.scaleX(positions.get(round)) });
   const pointCount = Math.max(1, (plot.right - plot.left) / PIXELS_PER_POINT);
   const bucketSize = Math.ceil((xDomain[1] - xDomain[0] + 1) / pointCount);
   for (const { getValue, color } of series.toReversed()) {
     plot.svg.append(createSeries(listRuns(plot, summaries, getValue, bucketSize), color));
   }
-  const eventKinds = addEventMarkers(plot, options.events, xDomain, hasKey);
-  if (selectedRound >= xDomain[0] && selectedRound <= xDomain[1]) {
-    addMarker(plot, selectedRound, "gray", hasKey && `Round ${selectedRound}`);
+  const eventKinds = addEventMarkers(plot, options.events, hasKey);
+  if (positions.has(selectedRound)) {
+    addMarker(plot, positions.get(selectedRound), "gray", hasKey && `Round ${selectedRound}`);
   }
   const key = hasKey ? eventKinds : [];
   const note = hasKey && bucketSize > 1 && `Line: mean of ${bucketSize} rounds. Band: their range.`;

@@ -19,8 +19,8 @@ import { readView } from "./view.js";
 const REFRESH_MILLISECONDS = 5000;
 // A status that takes longer is awaited, but the previous one is no longer shown as current.
 const STATUS_OVERDUE_MILLISECONDS = 2000;
-// Late evaluations revise a report without changing the status.
-const MAX_REPORT_AGE_MILLISECONDS = 30_000;
+// Late evaluations revise a report without changing the status, so each refresh loads it again.
+const MAX_REPORT_AGE_MILLISECONDS = REFRESH_MILLISECONDS / 2;
 const SIGN_OUT_REASON_KEY = "layerfair-sign-out-reason";
 
 const state = {

@@ -3,8 +3,8 @@
 import { createScale } from "./axes.js";
 import { createBadge } from "./components.js";
 import { createElement, createSvgElement } from "./dom.js";
-import { capitalizeText, formatInterval, formatNumber } from "./format.js";
-import { createScoreMeasure, listMeasures } from "./measures.js";
+import { capitalizeText, formatCount, formatInterval, formatNumber } from "./format.js";
+import { ACCURACY_MEASURE, isHeadlineMeasure, listMeasures } from "./measures.js";
 import {
   DIRECTION_LABELS,
   createMemberName,
@@ -36,10 +36,10 @@ function createIntervalPlot(standing, scale, mean) {
 }
 
 /** An absent member's interval is in the report that it last evaluated. */
-function describeInterval({ memberId, interval, usesAccuracy, last_known_version: round }) {
-  if (interval || !round) {
-    return [usesAccuracy && interval && "accuracy ", formatInterval(interval)];
-  }
+function describeInterval(standing) {
+  const { memberId, interval, confidence_interval: accuracy, last_known_version: round } = standing;
+  if (interval && !standing.usesAccuracy) return formatInterval(interval);
+  if (accuracy || !round) return [accuracy && "accuracy ", formatInterval(accuracy)];
   const href = buildViewUrl({ round, search: memberId, filter: null });
   return createElement("a", { href }, `See round ${round}`);
 }
@@ -101,17 +101,28 @@ export function listColumns(standings, report, measure, baseline, ownId) {
       getSortValue: (standing) => standing.absentRoundCount,
       createContent: createStateBadges,
       csvFields: {
-        state: (standing) => listStates(standing).map(([text]) => text).join("; ") || "Evaluated",
+        state: (standing) =>
+          listStates(standing)
+            .map(([text]) => text)
+            .join("; ") || "Evaluated",
       },
     },
-    measure.key.endsWith("accuracy") && {
+    standings.some(({ scoreAge }) => scoreAge > 0) && {
+      label: "Score's age",
+      key: "age",
+      getSortValue: (standing) => standing.scoreAge,
+      className: "number",
+      createContent: ({ scoreAge }) => scoreAge > 0 && formatCount(scoreAge, "round"),
+      csvFields: { score_age_rounds: (standing) => standing.scoreAge },
+    },
+    (measure.name?.endsWith("accuracy") || isHeadlineMeasure(measure, report)) && {
       label: "95% interval",
       className: "muted",
       createContent: describeInterval,
       csvFields: {
         ...createIntervalFields(measure),
-        // A member without a confusion matrix has only this one.
-        ...createIntervalFields(createScoreMeasure("accuracy")),
+        // A member without the headline's score has only this one.
+        ...createIntervalFields(ACCURACY_MEASURE),
         last_known_version: (standing) => standing.last_known_version,
       },
     },

@@ -2,7 +2,7 @@
 
 import { createElement, getElement, setChildren } from "./dom.js";
 import { formatCount, formatInterval, formatPercent, formatScore } from "./format.js";
-import { createScoreMeasure } from "./measures.js";
+import { ACCURACY_MEASURE, describeMetric, isHeadlineMeasure } from "./measures.js";
 import { DIRECTION_LABELS, listStandings } from "./standings.js";
 
 const STATE_SENTENCES = {
@@ -15,12 +15,19 @@ function describeValue(own, measure, report) {
   if (own.usesAccuracy) {
     return "You sent no confusion matrix, so the alliance's figures count your plain accuracy.";
   }
+  if (own.lacksHeadlineScore) {
+    return (
+      `You have no ${describeMetric(measure.name)}, which needs rows of two classes and an ` +
+      "evaluation that reports it, so the alliance's figures omit you."
+    );
+  }
   const measuredValue = own.value ?? own.lastKnownValue;
   if (measuredValue === null) return null;
-  const name = measure.isFraction ? measure.label.toLowerCase() : measure.label;
+  const name = measure.isFraction ? describeMetric(measure.name) : measure.label;
   const value = createElement("strong", {}, measure.formatValue(measuredValue));
   if (own.value === null) {
-    return [`Your ${name} was `, value, ` on version ${own.last_known_version}.`];
+    const age = own.scoreAge > 0 ? `, ${formatCount(own.scoreAge, "round")} earlier` : "";
+    return [`Your ${name} was `, value, ` on version ${own.last_known_version}${age}.`];
   }
   const mean = measure.getGroups(report)?.all_members.mean;
   return [
@@ -31,8 +38,8 @@ function describeValue(own, measure, report) {
   ];
 }
 
-/** An anonymous report rounds the others' accuracies, so the member's own is rounded alike. */
-function describeRank(own, standings, { visibility }) {
+/** An anonymous report rounds the others' scores, so the member's own is rounded alike. */
+function describeRank({ own, standings, measure }, { visibility }) {
   const getComparedValue = ({ value }) =>
     visibility === "anonymous" ? parseFloat(formatPercent(value)) : value;
   const values = standings.filter(({ value }) => value !== null).map(getComparedValue);
@@ -41,7 +48,7 @@ function describeRank(own, standings, { visibility }) {
   const tieCount = values.filter((value) => value === ownValue).length - 1;
   const ties = tieCount ? `, tied with ${formatCount(tieCount, "other")}` : "";
   const members = formatCount(values.length, "evaluated member");
-  return `By accuracy, you rank ${rank} of ${members}${ties}.`;
+  return `By ${describeMetric(measure.name)}, you rank ${rank} of ${members}${ties}.`;
 }
 
 function describeUpdate(own) {
@@ -51,32 +58,36 @@ function describeUpdate(own) {
   return `Your update is in this round, as a ${DIRECTION_LABELS[own.updateDirection]}.`;
 }
 
-function listSentences(memberId, report, measure) {
-  const findOwn = (standings) => standings.find((standing) => standing.memberId === memberId);
-  const accuracyMeasure = createScoreMeasure("accuracy");
-  const standings = listStandings(report, accuracyMeasure);
-  const own = findOwn(standings);
+function listSentences(memberId, reports, measure) {
+  const [byAccuracy, selected] = [ACCURACY_MEASURE, measure].map((one) => {
+    const standings = listStandings(reports, one);
+    const own = standings.find((standing) => standing.memberId === memberId);
+    return { own, standings, measure: one };
+  });
+  const [{ report }, { own }] = [reports, byAccuracy];
   if (!own) return ["You were not enrolled when this round was committed."];
+  const hasHeadlineScore = isHeadlineMeasure(measure, report) && selected.own.value !== null;
+  const ranking = hasHeadlineScore && !selected.own.usesAccuracy ? selected : byAccuracy;
   const hasOnlyLoss = own.state === "evaluated" && own.value === null && measure.key !== "loss";
   return [
     own.absentRoundCount === null
       ? "You have not evaluated any version yet."
       : STATE_SENTENCES[own.state],
-    measure.key !== "accuracy" &&
-      describeValue(findOwn(listStandings(report, measure)), measure, report),
-    describeValue(own, accuracyMeasure, report),
+    measure.key !== "accuracy" && describeValue(selected.own, measure, report),
+    describeValue(own, ACCURACY_MEASURE, report),
+    own.isBehind && !own.countsAsZero && "You are behind: your whole interval is below the mean.",
     own.countsAsZero && "Your latest evaluation failed, so the alliance's figures count you as 0%.",
     hasOnlyLoss && `Your loss is ${formatScore(own.loss)}.`,
-    own.value !== null && describeRank(own, standings, report),
+    ranking.own.value !== null && describeRank(ranking, report),
     describeUpdate(own),
   ].filter(Boolean);
 }
 
-export function renderOwnStanding(memberId, report, measure) {
+export function renderOwnStanding(memberId, reports, measure) {
   const card = getElement("own-standing");
   card.hidden = memberId === null;
   if (card.hidden) return;
-  const sentences = listSentences(memberId, report, measure).map((sentence) => [sentence, " "]);
+  const sentences = listSentences(memberId, reports, measure).map((sentence) => [sentence, " "]);
   setChildren(
     card,
     createElement("h2", {}, "You and the alliance"),

@@ -4,7 +4,7 @@ import { createCell, createEmptyRow, createRow } from "./components.js";
 import { downloadCsv } from "./csv.js";
 import { createElement, getElement, setChildren, updateChildren } from "./dom.js";
 import { formatNumber } from "./format.js";
-import { selectMeasure } from "./measures.js";
+import { selectMeasure, selectPublishedMeasure } from "./measures.js";
 import { listColumns } from "./member-columns.js";
 import { hasFailed, listStandings, sortStandings } from "./standings.js";
 import { readView, replaceView } from "./view.js";
@@ -158,10 +158,11 @@ export function initializeMembers() {
   };
 }
 
-export function renderMembers({ view, status, reports: { report, baseline } }) {
+export function renderMembers({ view, status, reports }) {
+  const { report, baseline } = reports;
   const isAnonymous = report.visibility === "anonymous";
-  const measure = selectMeasure(report, isAnonymous ? "accuracy" : view.metric);
-  const standings = listStandings(report, measure, baseline);
+  const measure = selectPublishedMeasure(report, selectMeasure(report, view.metric));
+  const standings = listStandings(reports, measure);
   // Links and the back button change the view. A refresh does not, and keeps the page.
   if (view !== table?.view) pageIndex = 0;
   table = {

@@ -12,13 +12,23 @@ import {
 } from "./format.js";
 import { renderHistogram } from "./histogram.js";
 import { renderHistoryChart } from "./history-chart.js";
-import { countAccuracyFallbacks, findScoredSummary, selectMeasure } from "./measures.js";
+import {
+  ACCURACY_MEASURE,
+  LOSS_MEASURE,
+  countAccuracyFallbacks,
+  describeMetric,
+  findScoredSummary,
+  isHeadlineMeasure,
+  selectMeasure,
+  selectPublishedMeasure,
+} from "./measures.js";
 import { renderOwnStanding } from "./own-standing.js";
 import {
   createMemberName,
   createStateBadges,
   formatRankedValue,
   listStandings,
+  sortStandings,
 } from "./standings.js";
 
 const LOWEST_MEMBER_COUNT = 8;
@@ -35,34 +45,50 @@ const FRACTION_STATISTICS = [
   ["Five largest", "green", "largest_members"],
 ];
 
-const listStatistics = (measure) => (measure.isFraction ? FRACTION_STATISTICS : NUMBER_STATISTICS);
+/** An anonymous report does not say which members are the largest. */
+function listStatistics(measure, { visibility }) {
+  const statistics = measure.isFraction ? FRACTION_STATISTICS : NUMBER_STATISTICS;
+  return statistics.filter(([, , field]) => visibility === "named" || field !== "largest_members");
+}
 
-function createStatisticTile(groups, measure, [label, color, field]) {
-  const { all_members: allMembers, evaluated } = groups ?? {};
-  const detail =
-    allMembers?.member_count > evaluated?.member_count
-      ? `${measure.label}; ${measure.formatValue(evaluated[field])} without absent members`
-      : measure.label;
+function createStatisticTile(report, measure, [label, color, field]) {
+  const { all_members: allMembers, evaluated } = measure.getGroups(report) ?? {};
+  const omittedCount = allMembers?.member_count - evaluated?.member_count;
+  const failedCount = report.failed_evaluation_count;
+  const omitted = [
+    omittedCount > failedCount && "absent members",
+    failedCount > 0 && formatCount(failedCount, "failed evaluation"),
+  ].filter(Boolean);
+  const detail = [
+    measure.label,
+    omittedCount > 0 &&
+      `; ${measure.formatValue(evaluated[field])} without ${omitted.join(" and ")}`,
+  ];
   return createTile(label, measure.formatValue(allMembers?.[field]), detail, color);
 }
 
-function createFairnessTile({ headline, fairness_score: fairnessScore }) {
-  const isSameScore = !headline || headline.fairness_score === fairnessScore;
-  return createTile("Fairness score", formatFixed(headline?.fairness_score, 4), [
-    `Jain's index of ${(headline?.metric ?? "accuracy").replace("_", " ")}`,
-    !isSameScore && `; ${formatFixed(fairnessScore, 4)} of evaluated accuracies`,
+function createFairnessTile({ headline, fairness_score: score, fairness_metric: metric }) {
+  const [value, evaluatedValue] = [headline?.fairness_score, score].map((one) =>
+    formatFixed(one, 4),
+  );
+  const isSameScore = !headline || (value === evaluatedValue && metric === headline.metric);
+  return createTile("Fairness score", value, [
+    `Jain's index of ${describeMetric(headline?.metric ?? "accuracy")}`,
+    !isSameScore &&
+      metric &&
+      `; ${evaluatedValue} of the evaluated members' ${describeMetric(metric)}`,
   ]);
 }
 
 function renderTiles(report, measure) {
-  const groups = measure.getGroups(report);
-  const gap = groups?.all_members.gap_points;
+  const gap = measure.getGroups(report)?.all_members.gap_points;
+  const reference = report.visibility === "named" ? "five largest" : "mean";
   const localCount = report.local_tensor_evaluation_count;
   setChildren(
     getElement("overview-tiles"),
-    listStatistics(measure).map((statistic) => createStatisticTile(groups, measure, statistic)),
+    listStatistics(measure, report).map((one) => createStatisticTile(report, measure, one)),
     measure.isFraction && [
-      createTile("Gap in points", formatFixed(gap, 1), "The five largest minus the worst 10%"),
+      createTile("Gap in points", formatFixed(gap, 1), `The ${reference} minus the worst 10%`),
       createFairnessTile(report),
     ],
     createTile("Coverage", formatPercent(report.coverage), [
@@ -72,23 +98,52 @@ function renderTiles(report, measure) {
   );
 }
 
-function renderMatrixNotice(report, measure) {
-  const count = countAccuracyFallbacks(report, measure);
-  const notice = getElement("matrix-notice");
-  notice.hidden = count === 0;
-  notice.textContent =
-    `These figures use the accuracy of ${formatCount(count, "member")} ` +
-    "without a confusion matrix.";
+/** Says where the figures are not every member's current score in the primary metric. */
+function renderScoreNotice(reports, measure) {
+  const { report } = reports;
+  const countMembers = (groups) => groups?.all_members.member_count ?? 0;
+  const isPrimary = report.primary_metric !== null && isHeadlineMeasure(measure, report);
+  const fallbackCount = countAccuracyFallbacks(report, measure);
+  const omittedCount = countMembers(report.scores.accuracy) - countMembers(report.headline);
+  const standings = report.visibility === "named" ? listStandings(reports, measure) : [];
+  const ages = standings
+    .filter((one) => one.scoreAge > 0 && !one.countsAsZero)
+    .map((one) => one.scoreAge);
+  const sentences = [
+    fallbackCount > 0 &&
+      `These figures use the accuracy of ${formatCount(fallbackCount, "member")} ` +
+        "without a confusion matrix.",
+    isPrimary &&
+      measure.name !== report.primary_metric &&
+      `Too few members report the primary metric, ${describeMetric(report.primary_metric)}.`,
+    isPrimary &&
+      omittedCount > 0 &&
+      `These figures omit ${formatCount(omittedCount, "member")} with no ` +
+        `${describeMetric(measure.name)}, which needs rows of two classes.`,
+    ages.length > 0 &&
+      `The figures include ${formatCount(ages.length, "last known score")}, ` +
+        `up to ${formatCount(Math.max(...ages), "round")} old.`,
+  ].filter(Boolean);
+  getElement("score-notice").hidden = sentences.length === 0;
+  getElement("score-notice").textContent = sentences.join(" ");
+}
+
+/** A member that never has the headline's score gets a line of its accuracy, with that name. */
+function listOwnSeries({ report, summaries }, measure) {
+  const hasValues = ({ getOwnValue }) => summaries.some((one) => getOwnValue?.(one) != null);
+  const createSeries = (label, { getOwnValue }) => [
+    { label, color: "purple", getValue: getOwnValue },
+  ];
+  if (hasValues(measure)) return createSeries("You", measure);
+  const hasSubstitute = isHeadlineMeasure(measure, report) && hasValues(ACCURACY_MEASURE);
+  return hasSubstitute ? createSeries("You (accuracy)", ACCURACY_MEASURE) : [];
 }
 
 function renderHistory(reports, view, measure, memberId) {
   const { summaries } = reports;
   const shared = { summaries, events: groupEventsByRound(reports), selectedRound: view.round };
-  const hasOwnSeries =
-    memberId !== null && summaries.some((summary) => measure.getOwnValue?.(summary) != null);
   const title = `${measure.label} by round`;
-  const ownSeries = { label: "You", color: "purple", getValue: measure.getOwnValue };
-  const series = listStatistics(measure).map(([label, color, field]) => ({
+  const series = listStatistics(measure, reports.report).map(([label, color, field]) => ({
     label,
     color,
     getValue: (summary) => measure.getGroups(summary)?.all_members[field],
@@ -101,7 +156,7 @@ function renderHistory(reports, view, measure, memberId) {
     formatValue: measure.formatValue,
     formatTick: measure.formatTick,
     minimumTickStep: measure.isFraction ? 0.001 : 0,
-    series: hasOwnSeries ? [ownSeries, ...series] : series,
+    series: memberId === null ? series : [...listOwnSeries(reports, measure), ...series],
   });
   renderHistoryChart(getElement("coverage-chart"), {
     ...shared,
@@ -131,11 +186,16 @@ function renderDistribution(standings, measure, own) {
   renderHistogram(getElement("distribution-chart"), groups, measure, marker);
 }
 
-function renderLowestMembers(standings, measure, own) {
-  const rows = standings.slice(0, LOWEST_MEMBER_COUNT).map((standing) => {
+function renderLowestMembers(standings, report, measure, own) {
+  const isLoss = measure === LOSS_MEASURE;
+  const ordered = sortStandings(standings, (standing) => standing.knownValue, isLoss);
+  const unranked = ordered.filter((standing) => standing.lacksHeadlineScore && standing.isBehind);
+  const listed = new Set([ordered, unranked].flatMap((one) => one.slice(0, LOWEST_MEMBER_COUNT)));
+  getElement("lowest-title").textContent = isLoss ? "Highest losses" : "Lowest scores";
+  const rows = [...listed].map((standing) => {
     const cells = [
       createCell(createMemberName(standing)),
-      createCell(formatRankedValue(standing, measure), "number"),
+      createCell(formatRankedValue(standing, measure, report), "number"),
       createCell(createStateBadges(standing)),
     ];
     return createRow(cells, standing === own);
@@ -147,16 +207,14 @@ function renderLowestMembers(standings, measure, own) {
 export function renderOverview({ view, status: { member_id: memberId }, reports }) {
   const { report } = reports;
   const measure = selectMeasure(findScoredSummary(reports), view.metric);
-  renderOwnStanding(memberId, report, measure);
+  renderOwnStanding(memberId, reports, measure);
   renderTiles(report, measure);
-  renderMatrixNotice(report, measure);
+  renderScoreNotice(reports, measure);
   renderHistory(reports, view, measure, memberId);
 
-  // An anonymous report has no other score of single members than their accuracy.
-  const memberMeasure =
-    report.visibility === "anonymous" ? selectMeasure(report, "accuracy") : measure;
-  const standings = listStandings(report, memberMeasure);
+  const memberMeasure = selectPublishedMeasure(report, measure);
+  const standings = listStandings(reports, memberMeasure);
   const own = standings.find((standing) => memberId !== null && standing.memberId === memberId);
   renderDistribution(standings, memberMeasure, own);
-  renderLowestMembers(standings, memberMeasure, own);
+  renderLowestMembers(standings, report, memberMeasure, own);
 }

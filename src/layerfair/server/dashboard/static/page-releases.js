@@ -100,7 +100,12 @@ function describeCoverage(entry, measure, figures) {
 
 /** `describeEntry` returns the time of a release or candidate, and its badge. */
 function renderList(noun, entries, isMember, describeEntry) {
-  const numberLabels = ["Worst 10%", "Mean", ...(isMember ? ["You, in its report"] : []), "Evaluations"];
+  const numberLabels = [
+    "Worst 10%",
+    "Mean",
+    ...(isMember ? ["You, in its report"] : []),
+    "Evaluations",
+  ];
   const headers = [
     ...[capitalizeText(noun), "Version"].map((label) => createHeader(label)),
     ...numberLabels.map((label) => createHeader(label, "number")),
@@ -116,7 +121,7 @@ function renderList(noun, entries, isMember, describeEntry) {
       createCell(entry.version),
       createCell(measure.formatValue(figures?.worst_decile ?? figures?.highest_decile), "number"),
       createCell(measure.formatValue(figures?.mean), "number"),
-      isMember && createCell(formatRankedValue(own, measure), "number"),
+      isMember && createCell(formatRankedValue(own, measure, entry), "number"),
       createCell(formatNumber(entry.evaluation_count), "number"),
       createCell(figures || measure.getValue(own) !== null ? measure.label : MISSING),
       createCell(formatTime(time)),

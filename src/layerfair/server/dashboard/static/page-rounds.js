@@ -19,6 +19,7 @@ import {
   formatTime,
 } from "./format.js";
 import { renderHistoryChart } from "./history-chart.js";
+import { describeMetric } from "./measures.js";
 import { computeExtent, computeMedian } from "./statistics.js";
 import { buildViewUrl } from "./view.js";
 
@@ -107,14 +108,21 @@ function renderStages(report) {
   setChildren(getElement("stage-rows"), rows);
 }
 
-function createRoundRows(summary, events, selectedRound) {
+/** Names the metric if it is not that of `report`, so that the column never mixes two silently. */
+function formatWorstDecile({ headline }, report) {
+  const text = formatPercent(headline?.all_members.worst_decile);
+  const isOther = headline && headline.metric !== report.headline?.metric;
+  return isOther ? `${describeMetric(headline.metric)} ${text}` : text;
+}
+
+function createRoundRows(summary, report, events, selectedRound) {
   const round = summary.round_number;
   const cells = [
     createCell(createElement("a", { href: buildViewUrl({ round }) }, round)),
     createCell(formatTime(summary.closed_at)),
     createCell(formatNumber(summary.update_count), "number"),
     createCell(formatPercent(summary.coverage), "number"),
-    createCell(formatPercent(summary.headline?.all_members.worst_decile), "number"),
+    createCell(formatWorstDecile(summary, report), "number"),
     createCell(formatDuration(getOpenSeconds(summary)), "number"),
     createCell(formatDuration(getPublicationSeconds(summary)), "number"),
     createCell(formatDuration(getCommitSeconds(summary)), "number"),
@@ -148,6 +156,8 @@ export function renderRounds({ view, reports }) {
   renderStages(reports.report);
   updateChildren(
     getElement("round-rows"),
-    selectListedRounds(reports, events).map((round) => createRoundRows(round, events, view.round)),
+    selectListedRounds(reports, events).map((summary) =>
+      createRoundRows(summary, reports.report, events, view.round),
+    ),
   );
 }

@@ -1,9 +1,10 @@
-// The card of the current release. It needs only the status, so it is as current as that.
+// The card of the current release.
 
 import { createBadge } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { capitalizeText, formatAge, formatCount, formatPercent, formatScore } from "./format.js";
-import { SCORE_LABELS } from "./measures.js";
+import { SCORE_LABELS, describeMetric } from "./measures.js";
+import { isInRanges } from "./round-numbers.js";
 
 export const OUTCOMES = {
   won: { label: "Won", verb: "won", color: "green" },
@@ -12,7 +13,7 @@ export const OUTCOMES = {
   withdrawn: { label: "Withdrawn", verb: "was withdrawn", color: "gray" },
 };
 
-function describeOwnResult(result) {
+function describeOwnResult(result, metric) {
   if (result === null) return "You have not evaluated it.";
   if (result.state === "failed") return "Your evaluation of it failed with a NaN or infinite loss.";
   if (result.state === "no_rows") return "You had no rows to evaluate it on.";
@@ -20,8 +21,10 @@ function describeOwnResult(result) {
     ...Object.entries(SCORE_LABELS)
       .filter(([name]) => result[name] != null)
       .map(([name, label]) => `${label.toLowerCase()} ${formatPercent(result[name])}`),
-    ...[...Object.entries(result.metrics ?? {}), ["loss", result.loss]].map(
-      ([name, value]) => `${name} ${formatScore(value)}`,
+    ...[...Object.entries(result.metrics ?? {}), ["loss", result.loss]].map(([name, value]) =>
+      name === metric
+        ? `${describeMetric(name)} ${formatPercent(value)}`
+        : `${name} ${formatScore(value)}`,
     ),
   ];
   const values = createElement("strong", {}, scores.join(", "));
@@ -29,9 +32,8 @@ function describeOwnResult(result) {
 }
 
 function describeHeadline({ metric, all_members: figures }) {
-  const fallback = metric === "accuracy" ? "" : ", or accuracy without a confusion matrix,";
   return (
-    `${SCORE_LABELS[metric]}${fallback} of the ${formatCount(figures.member_count, "member")} ` +
+    `${capitalizeText(describeMetric(metric))} of the ${formatCount(figures.member_count, "member")} ` +
     `with a known score: worst 10% ${formatPercent(figures.worst_decile)}, ` +
     `mean ${formatPercent(figures.mean)}. `
   );
@@ -48,17 +50,18 @@ function describeLineage(version, status) {
     ];
   }
   return (
-    status.discarded_versions.some(([first, last]) => first <= version && version <= last) && [
+    isInRanges(version, status.discarded_versions) && [
       createBadge("Discarded", "red"),
       `Training has discarded version ${version}, but members still get this release.`,
     ]
   );
 }
 
-function describeRelease(status, statusAgeSeconds) {
+function describeRelease(status, statusAgeSeconds, restored) {
   const { current: release } = status.releases;
   if (release === null) return ["There is no release yet."];
   const { number, version, reason, headline } = release;
+  const restoredResult = restored?.digest === release.digest ? restored.result : null;
   const [memberId, ageSeconds] = [status.member_id, release.age_seconds + statusAgeSeconds];
   return [
     [
@@ -68,7 +71,8 @@ function describeRelease(status, statusAgeSeconds) {
     describeLineage(version, status),
     (headline || memberId !== null) && [
       headline && describeHeadline(headline),
-      memberId !== null && describeOwnResult(release.own_result),
+      memberId !== null &&
+        describeOwnResult(release.own_result ?? restoredResult, headline?.metric),
     ],
   ];
 }
@@ -101,9 +105,12 @@ function describeCandidates({ releases, settings, credential_role: role }) {
 }
 
 /** `updatedAt` is when `status` arrived, which in an outage can be long ago. */
-export function renderReleaseCard(status, updatedAt) {
+export function renderReleaseCard({ status, updatedAt, reports }) {
   const statusAgeSeconds = Math.max(0, Date.now() - updatedAt) / 1000;
-  const paragraphs = [...describeRelease(status, statusAgeSeconds), ...describeCandidates(status)];
+  const paragraphs = [
+    ...describeRelease(status, statusAgeSeconds, reports?.restoredEvaluation),
+    ...describeCandidates(status),
+  ];
   updateChildren(
     getElement("release-status"),
     paragraphs.filter(Boolean).map((content) => createElement("p", {}, content)),

@@ -9,7 +9,10 @@ import { renderMembers } from "./page-members.js";
 import { renderOverview } from "./page-overview.js";
 import { renderReleases } from "./page-releases.js";
 import { renderRounds } from "./page-rounds.js";
-import { HISTORY_PAGES, ROUND_PAGES } from "./reports.js";
+import { renderRefusals } from "./refusals.js";
+import { renderReleaseCard } from "./release-card.js";
+import { HISTORY_PAGES, RELEASE_PAGES, ROUND_PAGES } from "./reports.js";
+import { isInRanges } from "./round-numbers.js";
 import { buildViewUrl, changeView, DEFAULT_TABLE_SELECTION } from "./view.js";
 
 const REPORT_PAGES = {
@@ -19,7 +22,6 @@ const REPORT_PAGES = {
   layers: renderLayers,
   rounds: renderRounds,
 };
-const RELEASE_PAGES = ["overview", "releases"];
 
 // The view that was last rendered, and the one in which the round number was last edited.
 let renderedView = null;
@@ -68,6 +70,7 @@ function renderToolbar(view, reports, report) {
     roundInput.value = report?.round_number ?? view.round ?? reports.lastRound;
   }
   roundInput.max = reports.lastRound;
+  roundInput.style.minWidth = `${roundInput.max.length + 5}ch`;
   getElement("show-latest").disabled = view.round === null;
   getElement("range").value = view.range;
   getElement("range-control").hidden = !HISTORY_PAGES.includes(view.page);
@@ -76,7 +79,8 @@ function renderToolbar(view, reports, report) {
     getElement("report-caption"),
     report && [
       createElement("strong", {}, `Round ${report.round_number}`),
-      `, revision ${report.revision}, committed ${formatTime(report.committed_at)}`,
+      `, revision ${report.revision}, ${report.is_aborted ? "aborted" : "committed"} `,
+      formatTime(report.committed_at),
     ],
   );
 }
@@ -88,7 +92,12 @@ function listNotices(reports) {
   return [
     report.restore_reason && `This round restored earlier weights: ${report.restore_reason}.`,
     report.is_replacement && "In this round, an administrator replaced the model.",
-    report.evaluation_count === 0 &&
+    isInRanges(report.version, reports.discardedRanges) &&
+      "This version is discarded: a later round restored earlier weights.",
+    report.is_aborted &&
+      "This round was aborted: no member had scored its version, and its updates were rejected.",
+    !report.is_aborted &&
+      report.evaluation_count === 0 &&
       "No member has evaluated this version. A rollback or replacement did not wait for that.",
     report.failed_evaluation_count > 0 &&
       `${report.failed_evaluation_count} of ${formatCount(report.evaluation_count, "evaluation")}` +
@@ -137,6 +146,8 @@ export function renderPage(state) {
   getElement("restore-notice").hidden = notices.length === 0;
   updateChildren(getElement("restore-notice"), notices.join(" "));
   getElement("release-card").hidden = !status || !RELEASE_PAGES.includes(view.page);
+  if (status) renderReleaseCard(state);
+  renderRefusals(reports?.refusedMembers ?? []);
   getElement("release-link").hidden = view.page === "releases";
   // A chart measures its container, so the page must be visible before it is rendered.
   for (const page of document.querySelectorAll(".page")) {

@@ -3,7 +3,13 @@
 import { createBadge, createName } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatCount } from "./format.js";
-import { selectMemberMeasure } from "./measures.js";
+import {
+  ACCURACY_MEASURE,
+  isHeadlineMeasure,
+  lacksHeadlineScore,
+  selectMemberMeasure,
+} from "./measures.js";
+import { countRoundsBetween } from "./round-numbers.js";
 
 export const DIRECTION_LABELS = { gradient: "gradient", weights: "weight change" };
 const NAME_COLLATOR = new Intl.Collator(undefined, { numeric: true });
@@ -12,11 +18,22 @@ export function hasFailed(member) {
   return member.state === "failed" || member.has_last_evaluation_failed === true;
 }
 
+/** Returns an entry for each value of `measure` that an anonymous report lists without a name. */
+function listUnnamedMembers(report, measure) {
+  const headlineScores = isHeadlineMeasure(measure, report) ? report.other_scores : [];
+  return (measure.key === "accuracy" ? report.other_accuracies : headlineScores).map((value) => {
+    const scores = { [measure.name]: value };
+    return [null, { state: "evaluated", ...scores, metrics: scores }];
+  });
+}
+
 /**
  * Returns one record per member, by ascending value of `measure`. An anonymous member's `memberId`
  * is null. `change` needs a value on both this version and that of the optional report `baseline`.
  */
-export function listStandings(report, measure, baseline) {
+export function listStandings({ report, baseline, skippedRanges }, measure) {
+  const getAge = (version) =>
+    version == null ? null : countRoundsBetween(version, report.version, skippedRanges);
   // Member IDs are arbitrary text such as "constructor", so they are not used as property names.
   const earlierMembers = new Map(Object.entries(baseline?.members ?? {}));
   const directions = new Map(
@@ -27,16 +44,10 @@ export function listStandings(report, measure, baseline) {
   );
   const behindIds = new Set(report.behind_member_ids);
   const outlierIds = new Set(report.outlier_member_ids);
-  const members = [
-    ...Object.entries(report.members),
-    ...(measure.key === "accuracy" ? report.other_accuracies : []).map((accuracy) => [
-      null,
-      { state: "evaluated", accuracy },
-    ]),
-  ];
+  const members = [...Object.entries(report.members), ...listUnnamedMembers(report, measure)];
   const hasStatistics = Boolean(measure.getGroups(report));
   const standings = members.map(([memberId, member]) => {
-    const ownMeasure = selectMemberMeasure(measure, member);
+    const ownMeasure = selectMemberMeasure(measure, member, report);
     const value = ownMeasure.getValue(member);
     const earlierValue = ownMeasure.getValue(earlierMembers.get(memberId) ?? {});
     const lastKnownValue = ownMeasure.getLastKnownValue(member);
@@ -55,7 +66,10 @@ export function listStandings(report, measure, baseline) {
       countsAsZero,
       interval: ownMeasure.getInterval(member),
       usesAccuracy: ownMeasure !== measure,
-      absentRoundCount: lastVersion == null ? null : report.version - lastVersion,
+      lacksHeadlineScore: ownMeasure === measure && lacksHeadlineScore(measure, member, report),
+      absentRoundCount: getAge(lastVersion),
+      scoreAge:
+        value === null && lastKnownValue !== null ? getAge(member.last_known_version) : null,
       isBehind: behindIds.has(memberId),
       isOutlier: outlierIds.has(memberId),
       hasUpdate: directions.has(memberId),
@@ -85,10 +99,11 @@ export function formatKnownValue(member, measure) {
     : `(${measure.formatValue(lastKnownValue)})`;
 }
 
-/** Formats the value by which `measure` ranks `member`, and names it if it is another score. */
-export function formatRankedValue(member, measure) {
-  const ownMeasure = selectMemberMeasure(measure, member);
-  return `${ownMeasure === measure ? "" : "accuracy "}${formatKnownValue(member, ownMeasure)}`;
+/** For a member without the headline's `measure`, this is its accuracy, with that name. */
+export function formatRankedValue(member, measure, summary) {
+  return lacksHeadlineScore(measure, member, summary)
+    ? `accuracy ${formatKnownValue(member, ACCURACY_MEASURE)}`
+    : formatKnownValue(member, measure);
 }
 
 export function createMemberName({ memberId }) {

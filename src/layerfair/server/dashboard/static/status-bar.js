@@ -34,7 +34,7 @@ function hasSettingsMismatch({ problems }) {
   return problems.some(({ code }) => code === "settings_mismatch");
 }
 
-export function renderStatus({ status, updatedAt }) {
+export function renderStatus({ status, updatedAt, reports }) {
   const { healthyCount, color } = assessHealth(status.servers);
   getElement("identity").textContent =
     status.member_id ?? `${capitalizeText(status.credential_role)} (${status.credential_name})`;
@@ -45,6 +45,11 @@ export function renderStatus({ status, updatedAt }) {
       color,
     ),
     !status.is_accepting_updates && createBadge("Updates refused", "red"),
+    status.refused_member_count > 0 &&
+      createBadge(
+        `Uploads of ${formatCount(status.refused_member_count, "member")} refused`,
+        "orange",
+      ),
     status.pending_rollback && createBadge("Rollback pending", "orange"),
     status.servers.some(hasSettingsMismatch) && createBadge("Settings differ", "orange"),
     status.blocked_layer_count > 0 &&
@@ -60,12 +65,12 @@ export function renderStatus({ status, updatedAt }) {
     createElement("span", { class: "hint" }, `Updated ${updatedAt.toLocaleTimeString()}`),
   );
   renderDeploymentNotice(status);
-  renderReleaseCard(status, updatedAt);
+  renderReleaseCard({ status, updatedAt, reports });
   renderCluster(status);
 }
 
 /** Replaces every statement about the present with what `readiness` (possibly null) shows. */
-function renderUnavailableStatus({ status, readiness, updatedAt }) {
+function renderUnavailableStatus({ status, readiness, updatedAt, reports }) {
   const hasNoMajority = readiness?.detail?.startsWith("no majority");
   const summary = readiness?.detail
     ? { label: hasNoMajority ? "No majority" : "Not ready", color: "red" }
@@ -79,7 +84,7 @@ function renderUnavailableStatus({ status, readiness, updatedAt }) {
   );
   if (!status) return;
   renderClusterOutage(status, summary, readiness);
-  renderReleaseCard(status, updatedAt);
+  renderReleaseCard({ status, updatedAt, reports });
 }
 
 /** The status can be current although the reports cannot be loaded. */
