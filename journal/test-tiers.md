@@ -14,7 +14,7 @@ An audit hook counted the processes that each test started, over the first 2,128
 | A marker on each cluster test | Not built. It changes most test files, and a missing marker silently slows the fast tier. |
 | **Skip a test when it starts its first process** | All 1,582 run, with no list to maintain. The cost is the set-up before that process, such as provisioning. |
 
-With the last option and no `slow` marker, the whole fast tier took 113 s on five workers of a busy machine, with each test cut off at 8 s.
-The functions with a case over 3 s are therefore marked `slow`, and only the full run includes them.
+Functions with a case over 3 s are marked `slow`, and only the full run includes them. One fixture assumed that its servers had started,
+and failed in its teardown after the skip.
 
 A test that starts a process only to run a command also leaves the fast tier. That is intended: each start imports the package again.

@@ -29,5 +29,6 @@ async def start_metadata_cluster(tmp_path):
     yield start
     for cluster in clusters:
         for server in cluster.servers:  # Pytest shows this for a failed test.
-            print(server.describe_failure("log"))
+            if server.log_path.exists():
+                print(server.describe_failure("log"))
         destroy_cluster(cluster)
