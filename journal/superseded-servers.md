@@ -20,6 +20,7 @@ Only the chosen ones were built.
 |---|---|---|
 | Whom does an order seal? | A list of deployment IDs misses a move that the directory does not know. "All but mine" lets an old order seal a later restore at a reused address. | Those whose own order has a lower first version. |
 | A restore while production runs | Sealing by default: the rehearsal scripts of 0.4 would end production. | Refuse without `--seal-running`. |
+| Production returns between a restore and its activation | The first implementation checked only in `backup restore`, and only for ready servers. A rehearsal in the manner of 0.4, prepared during an outage, then sealed production. | `cluster activate` refuses while any old server runs, even a paused one. |
 | When to seal | At `cluster activate`: the final list would have to be applied to a loading cluster. | In `backup restore`, which writes the list into the backup's copy. |
 | Answer of a sealed or suspended deployment | 401 ends the members' loops. Forwarding, as after a move, sends credentials through machines that may be stolen. | 503 with the reason. |
 | A sealed deployment's newer data | Accepting its administrators, who may have been revoked since. | The authority's signature, for the backup routes only. |

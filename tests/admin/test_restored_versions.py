@@ -4,7 +4,7 @@ import json
 
 import pytest
 from support.backups import restore_cluster
-from support.cluster import copy_deployment, start_cluster
+from support.cluster import copy_deployment, edit_file, start_cluster
 from support.commands import run_command
 from support.raw_api import RawApi, connect_members
 
@@ -85,3 +85,21 @@ def test_deployment_works_at_the_highest_version(cluster, tmp_path):
         for arguments in (["status"], ["model", "list"], ["report"]):
             assert str(version + 1) in run_command(kit, *arguments)
         assert f"version {version + 1}" in run_command(kit, "backup", "create", tmp_path / "later")
+
+
+def test_restore_exceeds_a_version_that_only_the_saved_access_list_has(cluster, tmp_path):
+    def run_restore(source_directory, name, last_version):
+        arguments = ("--from", source_directory, "--directory", tmp_path / name)
+        arguments += ("--last-version", last_version)
+        return run_command(None, "backup", "restore", tmp_path / "backup", *arguments)
+
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.servers[0].stop()
+    with edit_file(
+        cluster.admin_kit / "roster.json", lambda saved: saved.update(published_version=10**10)
+    ):
+        assert f"as version {10**10 + 100}" in run_restore(cluster.directory, "first", 0)
+    # The next restore has only the directory of the first, without its record.
+    cluster.admin_kit.rename(tmp_path / "lost")
+    (tmp_path / "first" / "admin" / "record.json").unlink()
+    assert f"as version {10**10 + 200}" in run_restore(tmp_path / "first", "second", 0)

@@ -24,6 +24,7 @@ from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.cluster.provisioning import Deployment
 from layerfair.protocol.kit import load_kit
+from layerfair.supervisor.activation import has_metadata
 from layerfair.tensors.model_file import write_model
 from layerfair.tls.certificates import create_authority, load_authority
 from layerfair.tls.signatures import sign_message
@@ -211,3 +212,55 @@ def test_rehearsal_shares_nothing_with_its_source(cluster, tmp_path):
     arguments = (tmp_path / "backup", "--from", source.directory, "--directory", tmp_path / "other")
     arguments += ("--server", f"127.0.0.1:{port}")
     assert "not the key" in run_command(None, "backup", "rehearse", *arguments, expected_code=1)
+
+
+def test_activation_of_a_restore_is_refused_once_the_old_deployment_runs_again(cluster, tmp_path):
+    """Up to 0.4, this was a rehearsal that had been prepared during an outage."""
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.servers[0].stop()
+    with closing(restore_elsewhere(cluster, tmp_path, "new")) as restored:
+        restart_server(cluster.servers[0])
+        restored.servers[0].start()
+        arguments = ("cluster", "activate", "--directory", restored.directory)
+        error = run_command(None, *arguments, expected_code=1)
+        assert f"{cluster.servers[0].url} still runs" in error
+        cluster.servers[0].pause()
+        try:
+            assert "still runs" in run_command(None, *arguments, expected_code=1)
+        finally:
+            cluster.servers[0].resume()
+        assert not has_metadata(restored.servers[0].config)
+        assert connect_members(cluster)[0].complete_round().version == 1
+        run_command(None, *arguments, "--seal-running")
+        wait_until(lambda: get_status_code(cluster, cluster.admin_kit) == 503)
+        run_command(None, *arguments)
+
+
+def test_backup_of_a_sealed_site_replaces_the_restore_that_sealed_it(cluster, tmp_path):
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    model = (member := connect_members(cluster)[0]).complete_round()
+    with restore_elsewhere(cluster, tmp_path, "first", "--seal-running") as first:
+        first_version = connect_members(first)[0].complete_round().version
+        run_command(None, "backup", "create", tmp_path / "final", "--sealed", cluster.directory)
+        with rehearse_restore(cluster, tmp_path / "final", tmp_path / "test") as rehearsal:
+            connect_members(rehearsal)[0].complete_round()
+        second = restore_cluster(cluster, tmp_path / "final", tmp_path / "second", "--seal-running")
+        cluster.servers[0].stop()
+        with second:  # At the address to which `first` sends its order.
+            restored_model = member.fetch_model()
+            assert restored_model.digest == model.digest
+            assert member.complete_round().version > restored_model.version > first_version
+            assert get_status_code(first, first.admin_kit) == 503
+
+
+def test_suspension_in_a_backup_reaches_no_rehearsal_or_final_restore(cluster, tmp_path):
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.servers[0].stop()
+    with restore_elsewhere(cluster, tmp_path, "first") as first:
+        run_command(first.admin_kit, "backup", "create", saved := tmp_path / "suspended")
+        run_command(first.admin_kit, "member", "confirm")
+        with rehearse_restore(first, saved, tmp_path / "test") as rehearsal:
+            assert get_status_code(rehearsal, rehearsal.member_kits["member-001"]) == 200
+        arguments = (first, saved, tmp_path / "second", "--seal-running")
+        with restore_cluster(*arguments, server_count=1, restores_access=False) as second:
+            assert get_status_code(second, second.member_kits["member-001"]) == 200

@@ -3,6 +3,7 @@
 import time
 import uuid
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import timedelta
 from pathlib import Path
@@ -33,9 +34,15 @@ from layerfair.admin.successor import (
 )
 from layerfair.admin.version_estimate import choose_first_version
 from layerfair.backup.access_list import AccessList, get_access_list
-from layerfair.backup.manifest import Backup, get_object_name
+from layerfair.backup.manifest import MANIFEST_NAME, Backup, get_object_name, open_backup
 from layerfair.backup.renumbering import compute_min_first_version
+from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
 from layerfair.backup.seal_order import SealOrder, SealResult
+from layerfair.cluster.activation_record import (
+    ActivationRecord,
+    get_activation_path,
+    write_activation_record,
+)
 from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.provisioning import Deployment, stage_deployment
 from layerfair.config import ServerAddress, list_revoked_serials
@@ -105,6 +112,11 @@ def _choose_first_version(backup: Backup, snapshot: Snapshot, plan: RestorePlan)
         )
     certificate = load_authority(plan.source.authority_directory).certificate
     recorded_version = max(read_record(kit).highest_version, read_saved_list(kit).published_version)
+    # An earlier release's restore may have recorded its version only in its renumbered backup.
+    for path in plan.source.servers_directory.glob(f"*/{RESTORE_DIRECTORY_NAME}/{MANIFEST_NAME}"):
+        with suppress(ConfigurationError):  # A server that runs from the source deletes it.
+            version = open_backup(path.parent).manifest.published_version
+            recorded_version = max(recorded_version, version)
     first_version = choose_first_version(
         authority_start_time=certificate.not_valid_before_utc.timestamp(),
         backup_time=manifest.created_at,
@@ -174,6 +186,9 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
         model_path, bootstrap = get_model_path(backup, snapshot), create_bootstrap_file(servers)
         write_successor(staged, source, manifest, servers, model_path, bootstrap)
         deployment_id = read_deployment_id(staged.load_server_configs()[0])
+        if not plan.seals_running:  # The old servers can return before the activation.
+            path = get_activation_path(staged.authority_directory, deployment_id)
+            write_activation_record(path, ActivationRecord(superseded_urls=tuple(sorted(old_urls))))
         expires_at = time.time() + timedelta(days=SERVER_VALIDITY_DAYS).total_seconds()
         order, results = _issue_order(
             SealOrder(deployment_id, first_version, urls, tuple(sorted(old_urls)), expires_at),

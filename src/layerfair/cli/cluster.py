@@ -1,6 +1,7 @@
 """`layerfair cluster`."""
 
 import shlex
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -43,16 +44,25 @@ def activate_servers(
             help="For a directory from before 0.5: state that none of its servers has ever run.",
         ),
     ] = False,
+    seals_running: Annotated[
+        bool,
+        typer.Option(
+            "--seal-running",
+            help="After a restore: permanently seal old servers that still run.",
+        ),
+    ] = False,
 ) -> None:
     """Create the cluster from its running servers, once after `init` or a restore.
 
     If it is interrupted, run it again.
     """
+    from layerfair.admin.old_servers import check_superseded_servers_stopped
     from layerfair.cluster.activation import activate_cluster
     from layerfair.cluster.provisioning import Deployment
 
     deployment = Deployment(directory)
-    activate_cluster(deployment, timeout, _print_wait, never_started)
+    check = None if seals_running else partial(check_superseded_servers_stopped, deployment)
+    activate_cluster(deployment, timeout, _print_wait, never_started, check)
     typer.echo(
         "The cluster is active. A server that starts later joins it. Wait until all are healthy "
         f"with: layerfair cluster wait --kit {shlex.quote(str(deployment.admin_kit))}"

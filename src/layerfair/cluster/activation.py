@@ -69,8 +69,17 @@ def choose_founders(
 
 
 class Activator:
-    def __init__(self, deployment: Deployment, is_unused: bool = False) -> None:
-        """`is_unused` states that a deployment from before 0.5, which has no record, never ran."""
+    def __init__(
+        self,
+        deployment: Deployment,
+        is_unused: bool = False,
+        check_superseded: Callable[[Collection[str]], None] | None = None,
+    ) -> None:
+        """`is_unused` states that a deployment from before 0.5, which has no record, never ran.
+
+        `check_superseded` gets the URLs that a restore will seal, and raises to prevent that.
+        """
+        self._check_superseded = check_superseded
         self._config = deployment.load_server_configs()[0]
         self._deployment = deployment
         self._deployment_id = read_deployment_id(self._config)
@@ -120,6 +129,8 @@ class Activator:
                 )
             nonces = record.nonces | {state.server_name: state.nonce for state in founders}
             if nonces != record.nonces:
+                if self._check_superseded and not record.nonces:
+                    self._check_superseded(record.superseded_urls)
                 write_activation_record(path, replace(record, nonces=nonces))
         return {s.server_name: sign_message(authority, s.encode_message()) for s in founders}
 
@@ -157,13 +168,15 @@ def activate_cluster(
     timeout: float,
     on_wait: Callable[[str], None] = lambda problem: None,
     is_unused: bool = False,
+    check_superseded: Callable[[Collection[str]], None] | None = None,
 ) -> None:
     """Return once the cluster exists, which needs a majority of its servers. It may not be ready.
 
     This can be repeated, also after an interruption. Raises ConfigurationError instead of creating
     a second cluster, and ActivationTimeoutError after `timeout` seconds.
     """
-    activator, start_time, last_problem = Activator(deployment, is_unused), time.monotonic(), None
+    activator = Activator(deployment, is_unused, check_superseded)
+    start_time, last_problem = time.monotonic(), None
     while True:
         elapsed_seconds = time.monotonic() - start_time
         awaits_all = elapsed_seconds < min(_ABSENT_SERVER_TIMEOUT_SECONDS, timeout / 2)

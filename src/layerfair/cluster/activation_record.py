@@ -16,6 +16,8 @@ class ActivationRecord:
     nonces: dict[str, str] = field(default_factory=dict)
     """By server name, the process that may have received an activation."""
     has_run: bool = False
+    superseded_urls: tuple[str, ...] = ()
+    """The servers that this restore will seal, unless the operator has agreed to that already."""
 
 
 def get_activation_path(authority_directory: Path, deployment_id: str) -> Path:

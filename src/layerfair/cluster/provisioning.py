@@ -273,7 +273,8 @@ def _move_staged_parts(staged: Deployment, deployment: Deployment) -> None:
     (staged.admin_kit / ORIGIN_FILE_NAME).write_bytes(origin)
     deployment_id = read_deployment_id(staged.load_server_configs()[0])
     activation_path = get_activation_path(staged.authority_directory, deployment_id)
-    write_activation_record(activation_path, ActivationRecord())
+    if not activation_path.exists():  # A restore writes its own.
+        write_activation_record(activation_path, ActivationRecord())
     with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
         list(pool.map(sync_path, staged.directory.rglob("*")))
     parts = [part for part in (staged.credentials_directory, *staged.list_parts()) if part.exists()]
