@@ -59,7 +59,9 @@ def test_local_tensors_follow_rollbacks_and_late_updates(tmp_path, seed):
                 prerequisites[step] = prerequisites.keys() & set(np.flatnonzero(local_model.flags))
             base_version = None
         elif version > last_base_version:
-            track_local_tensors(client, local_model, Model(version, f"{version:064}", {}))
+            track_local_tensors(
+                client, local_model, Model(version, f"{version:064}", {}), may_substitute=False
+            )
             included = trainings_by_version[-1] | pending
             expected = {training for training in included if prerequisites[training] <= included}
             assert prerequisites.keys() & set(np.flatnonzero(local_model.flags)) == expected
@@ -81,7 +83,9 @@ def test_update_of_a_renumbered_round_is_in_its_first_version(
     )
 
     def load_version(version):
-        track_local_tensors(client, local_model, Model(version, f"{version:064}", {}))
+        track_local_tensors(
+            client, local_model, Model(version, f"{version:064}", {}), may_substitute=False
+        )
 
     for version in range(3):
         load_version(version)

@@ -104,7 +104,12 @@ def test_cluster_model_equals_fair_aggregator(
 ):
     encodings = EXACT_ENCODINGS if is_exact else Encodings()
     initial = create_weights()
-    aggregator = FairAggregator(initial, strategy=strategy, encodings=encodings)
+    aggregator = FairAggregator(
+        initial,
+        strategy=strategy,
+        encodings=encodings,
+        tied_names=[["embedding.weight", "head.weight"]],
+    )
     settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "min_updates": LIVE_COUNT}
     with start_cluster(
         tmp_path,

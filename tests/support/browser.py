@@ -2,6 +2,7 @@
 
 import csv
 import shutil
+import subprocess
 from contextlib import contextmanager
 
 from playwright.sync_api import sync_playwright
@@ -23,6 +24,8 @@ _CHROMIUM_ARGUMENTS = (
 
 @contextmanager
 def open_browser():
+    # The fast tier skips the test here. A skip inside Playwright would leave its loop running.
+    subprocess.run([CHROMIUM_PATH, "--version"], check=True, capture_output=True)
     with (
         sync_playwright() as playwright,
         playwright.chromium.launch(
