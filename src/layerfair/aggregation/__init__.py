@@ -2,7 +2,7 @@
 
 A round runs these steps. Only 2 and 5 read tensor data.
 
-1. `plan_round` selects the rows (live updates, stored updates, previous direction).
+1. `plan_round` selects the rows (live updates, stored updates, stand-in, previous direction).
 2. `accumulate_gram` builds each layer's Gram matrix from those rows, or from their sketches.
 3. `summarize_layers` and `assess_round` make the decisions that span layers.
 4. `solve_layers` computes row coefficients for each range of `partition_layers`.
@@ -21,6 +21,7 @@ from layerfair.aggregation.grams import PartitionGrams
 from layerfair.aggregation.kernels import accumulate_gram, combine_rows
 from layerfair.aggregation.layers import partition_layers, solve_layers
 from layerfair.aggregation.planning import finish_round, plan_round
+from layerfair.aggregation.policies.stand_in import request_stand_in
 from layerfair.aggregation.records import (
     AggregatorState,
     Assessment,
@@ -59,6 +60,7 @@ __all__ = [
     "finish_round",
     "partition_layers",
     "plan_round",
+    "request_stand_in",
     "solve_layers",
     "summarize_accuracies",
     "summarize_layers",

@@ -195,7 +195,13 @@ def solve_trainable(
         is_blocking, _ = detect_blocking_rows(cosines, is_nonzero, assessment.max_blocking_count)
         member_ids = tuple(plan.updates[index].member_id for index in np.flatnonzero(is_blocking))
         solution = replace(solution, blocking_member_ids=member_ids)
-    return replace(solution, suspect_products=suspect_products)
+    history_lengths = np.abs(coefficients) * (problem.decay_weights > 0)
+    stand_in_length = float(history_lengths @ [row.kind == "stand_in" for row in plan.rows])
+    return replace(
+        solution,
+        suspect_products=suspect_products,
+        stand_in_fraction=stand_in_length and stand_in_length / float(history_lengths.sum()),
+    )
 
 
 def _add_punctual_mean(plan: RoundPlan, parts: SketchedParts) -> SketchedParts:

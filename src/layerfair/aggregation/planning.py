@@ -24,6 +24,7 @@ from layerfair.aggregation.policies.regression import (
     check_latest_version,
     discard_versions,
 )
+from layerfair.aggregation.policies.stand_in import admit_stand_in, report_stand_in
 from layerfair.aggregation.policies.step_size import (
     adapt_momentum,
     choose_step,
@@ -89,8 +90,12 @@ def plan_round(
         base_version, restore_reason = state.guard.last_good_version, regression
     else:
         settings = adapt_momentum(settings, state.step)
-        rows = _select_rows(settings, state, updates)
-        return RoundPlan(settings, state, rows, tuple(updates), state.version, rejections)
+        live_ids = {update.member_id for update in updates}
+        stand_in = admit_stand_in(settings, state, inputs.stand_in, live_ids)
+        rows = _select_rows(settings, state, updates, has_stand_in=stand_in is not None)
+        return RoundPlan(
+            settings, state, rows, tuple(updates), state.version, rejections, stand_in=stand_in
+        )
 
     rejections.update({update.member_id: restore_reason for update in updates})
     state = discard_versions(state, base_version)
@@ -150,6 +155,7 @@ def finish_round(
         layers=tuple(trainable),
         step_size=step.applied_size,
         outlier_member_ids=tuple(sorted(buffer_outlier_ids.union(assessment.outlier_member_ids))),
+        stand_in=report_stand_in(plan, trainable.values()),
     )
 
 
@@ -209,13 +215,18 @@ def _find_rejection(
 
 
 def _select_rows(
-    settings: AggregationSettings, state: AggregatorState, updates: Sequence[UpdateSummary]
+    settings: AggregationSettings,
+    state: AggregatorState,
+    updates: Sequence[UpdateSummary],
+    has_stand_in: bool,
 ) -> tuple[Row, ...]:
     rows = [Row("live", update.member_id) for update in updates]
     if not updates or settings.strategy == "average":
         return tuple(rows)
     stored_ids = select_stored_members(settings, state, {update.member_id for update in updates})
     rows += [Row("stored", member_id) for member_id in stored_ids]
+    if has_stand_in:
+        rows.append(Row("stand_in"))
     if state.history.has_direction:
         rows.append(Row("direction"))
     return tuple(rows)

@@ -12,10 +12,11 @@ from layerfair.aggregation.migration import migrate_state
 from layerfair.aggregation.settings import AggregationSettings
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.lineage import Lineage
+from layerfair.protocol.stand_in import StandInReport, StandInSummary
 
 FloatArray = NDArray[np.float64]
 BoolArray = NDArray[np.bool_]
-RowKind = Literal["live", "stored", "direction"]
+RowKind = Literal["live", "stored", "stand_in", "direction"]
 # "solved": the strategy's direction. "fallback": a simpler direction that conflicts with no live
 # update. "blocked": no nonzero direction could be verified. "frozen": every live update is zero.
 SolverStatus = Literal["solved", "fallback", "blocked", "frozen"]
@@ -86,6 +87,8 @@ class RoundInputs:
     has_paired_evaluations: bool = False
     # Those of `removed_member_ids` that lose only their live and stored updates.
     dropped_member_ids: tuple[str, ...] = ()
+    # The newest stand-in update. The plan ignores it if it is out of date.
+    stand_in: StandInSummary | None = None
 
 
 @dataclass(frozen=True)
@@ -300,7 +303,7 @@ class AggregatorState:
 
 @dataclass(frozen=True)
 class Row:
-    """One vector of the Gram matrices. `member_id` is None for the previous direction."""
+    """One vector of the Gram matrices. `member_id` is None for the stand-in and the direction."""
 
     kind: RowKind
     member_id: str | None = None
@@ -310,7 +313,8 @@ class Row:
 class RoundPlan:
     """The decisions that need no tensor data.
 
-    `rows` holds the live rows in the order of `updates`, then the stored rows, then the direction.
+    `rows` holds the live rows in the order of `updates`, the stored rows, the stand-in, and last
+    the previous direction.
     `state` is the previous state with this round's losses, removals and restore applied.
     """
 
@@ -324,6 +328,8 @@ class RoundPlan:
     restore_reason: str | None = None
     # If set, the round republishes this release instead. `base_version` is the release's version.
     restored_release: int | None = None
+    # The members whose stored rows the stand-in replaces. Those rows stay in `rows`.
+    stand_in: StandInSummary | None = None
 
 
 @dataclass(frozen=True)
@@ -334,7 +340,7 @@ class Assessment:
     loss_ratios: tuple[float, ...] = ()
     # Weight in the fair mean, faded by age. Zero for outliers, probes and the direction.
     priorities: tuple[float, ...] = ()
-    # Strength of an absent member's constraint. Zero for every other row.
+    # Strength of an absent member's constraint, summed for the stand-in. Zero for every other row.
     decay_weights: tuple[float, ...] = ()
     # Factor that clips the whole-model norm of the row.
     norm_scales: tuple[float, ...] = ()
@@ -415,6 +421,8 @@ class LayerSolution:
     sketched_parts: SketchedParts | None = None
     # The exact inner product of the mean update and the previous direction, minus the sketched one.
     momentum_product_error: float = 0.0
+    # The stand-in's part of the summed lengths of the history rows in the direction.
+    stand_in_fraction: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -424,3 +432,4 @@ class RoundOutcome:
     layers: tuple[LayerReport, ...]
     step_size: float
     outlier_member_ids: tuple[str, ...]
+    stand_in: StandInReport | None = None

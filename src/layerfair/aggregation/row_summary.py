@@ -23,6 +23,7 @@ class RowSummary:
     losses: list[MemberLoss]
     is_update: BoolArray
     is_absent: BoolArray
+    is_stand_in: BoolArray
     is_direction: BoolArray
     # Versions between the row's base version and the latest.
     ages: FloatArray
@@ -58,7 +59,8 @@ def summarize_rows(plan: RoundPlan, gram: SymmetricMatrix) -> RowSummary:
     for row in plan.rows:
         if row.member_id is None:
             losses.append(median_loss)
-            base_versions.append(state.version)
+            stand_in = plan.stand_in if row.kind == "stand_in" else None
+            base_versions.append(stand_in.base_version if stand_in else state.version)
             continue
         losses.append(positive_losses.get(row.member_id, median_loss))
         if row.kind == "live":
@@ -75,6 +77,7 @@ def summarize_rows(plan: RoundPlan, gram: SymmetricMatrix) -> RowSummary:
         is_absent=np.array(
             [row.kind == "stored" and row.member_id not in live_indices for row in plan.rows]
         ),
+        is_stand_in=np.array([row.kind == "stand_in" for row in plan.rows]),
         is_direction=is_direction,
         ages=state.version - np.array(base_versions, np.float64),
         step_length=state.step.applied_size * float(norms @ is_direction) if state.step else 0.0,

@@ -58,8 +58,9 @@ class AggregationSettings:
     staleness_half_life: float = 3.0
     # Halves the strength of a stored update's constraint, which protects for much longer.
     history_half_life: float = POLICY_SETTINGS["history_half_life"].default
-    # A stored update expires after this age, at 2% of its strength. Zero disables history.
-    max_history_age: int = 800
+    # A member's stored update and stand-in expire after this age, which outlasts an outage of eight
+    # days at 10 minutes per round. Zero disables both.
+    max_history_age: int = 1400
     # Against fully opposed history, this keeps a third of the live members' progress.
     max_history_share: float = 0.4
     # A version is discarded when most members' losses grow by more than this factor, which

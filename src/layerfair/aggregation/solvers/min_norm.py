@@ -76,7 +76,8 @@ def _solve_dual(
         problem.compute_multiplier_bounds(history_budget=initial.sum()),
         np.inf if fairness_row.any() else 0.0,
     )
-    margins = np.append(np.where(problem.is_constraint, 1.0, problem.decay_weights), 1.0)
+    history_margins = np.minimum(problem.decay_weights, 1.0)
+    margins = np.append(np.where(problem.is_constraint, 1.0, history_margins), 1.0)
     objective_floor = -0.5 / _MIN_HULL_DISTANCE**2
     return solve_box_qp(
         BoxProblem(hessian, -margins, upper_bounds, _RIDGE, objective_floor),

@@ -56,7 +56,8 @@ class LayerProblem:
     def compute_multiplier_bounds(self, history_budget: float) -> FloatArray:
         """Return upper bounds: none for live rows, and for absent members equal shares of
         `history_budget`, which decay with age."""
-        absent_count = max(1, int(np.count_nonzero(self.decay_weights)))
+        # The stand-in's weight is a sum over members, which can exceed 1.
+        absent_count = max(1.0, np.ceil(self.decay_weights).sum())
         history_bounds = history_budget * self.decay_weights / absent_count
         return np.where(self.is_constraint, np.inf, history_bounds * (self.clipped_norms > 0))
 
