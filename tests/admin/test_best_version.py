@@ -2,12 +2,18 @@
 
 import hashlib
 from dataclasses import replace
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from support.alliance import commit_next_version, create_alliance, create_evaluation
 from support.cluster import wait_until
 from support.commands import read_json, run_command
 
+from layerfair._support.serialization import encode_json
+from layerfair.archive.lookup import RoundLookup
+from layerfair.metadata import Transaction
+from layerfair.rounds import keys
 from layerfair.rounds.ranking import find_best_version, has_better_scores
 from layerfair.rounds.records import (
     Commitment,
@@ -17,6 +23,7 @@ from layerfair.rounds.records import (
     StoredEvaluation,
 )
 from layerfair.rounds.reports import build_round_table, summarize_round
+from layerfair.server.api.best_version import read_best_version
 
 
 def test_best_recent_version_is_exported_without_a_release(tmp_path):
@@ -144,3 +151,21 @@ def test_discarded_version_is_never_the_best():
 def test_version_of_a_replaced_model_is_never_the_best():
     rounds = [create_round(1, [(1, 0.9)]), create_round(2, [(1, 0.5)])]
     assert rank_rounds(*rounds, is_replacement=True) == 2
+
+
+@pytest.mark.parametrize("best_version", [1, 10, 11, 20])
+async def test_ranking_reads_the_metadata_of_several_rounds_at_once(store, best_version):
+    rounds = [create_round(v, [(1, 0.9 if v == best_version else 0.5)] * 3) for v in range(1, 21)]
+    for committed in rounds:
+        number = committed.record.number
+        puts = {
+            keys.build_key(keys.EVALUATIONS, number, entry.member_id): encode_json(entry)
+            for entry in committed.evaluations
+        }
+        puts[keys.build_key(keys.ROUNDS, number)] = encode_json(committed.record)
+        await store.commit(Transaction(puts=puts))
+    context = SimpleNamespace(metadata=store, lookup=RoundLookup(store, None))
+    with patch.object(store, "read", wraps=store.read) as read:
+        best = await read_best_version(context, list(map(summarize_round, rounds)), None)
+    assert best.version == best_version
+    assert read.call_count == 3  # The settings, and two batches of rounds.

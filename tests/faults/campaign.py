@@ -18,6 +18,7 @@ from pathlib import Path
 
 import pytest
 from faults import namespaces
+from faults.diagnosis import print_diagnosis, print_diagnosis_on_error
 from faults.scenarios import PROGRESS_TIMEOUT_SECONDS, Trial, list_scenarios
 from faults.summary import RESULT_FILE_NAME, format_summary
 from faults.testbed import assert_compact_rounds, get_name, start_testbed
@@ -88,7 +89,8 @@ def inject_schedule(arguments, testbed, workload):
         generator = random.Random(f"{arguments.seed} {index}")
         trial = Trial(testbed, workload, generator, arguments.hold_seconds)
         try:
-            run_trial(kind, scenarios[kind], trial)
+            with print_diagnosis_on_error(testbed):
+                run_trial(kind, scenarios[kind], trial)
         except Exception:
             # The cluster's state is unknown, so another fault could exceed a minority.
             failures.append(f"fault {index} ({kind}): {traceback.format_exc()}")
@@ -115,9 +117,12 @@ def run_campaign(arguments):
             kits, training_count, directory / "history", arguments.seed
         ) as workload:
             trials, failures = inject_schedule(arguments, testbed, workload)
+        # A failed trial does not restart the servers that it has killed.
+        server = max(testbed.servers, key=lambda server: server.is_running())
         try:
-            testbed.export_retained_versions(testbed.servers[0])
-        except TimeoutError as error:
+            with print_diagnosis_on_error(testbed):
+                testbed.export_retained_versions(server)
+        except (TimeoutError, AssertionError) as error:
             failures.append(f"a retained version cannot be exported: {error}")
     history = load_history(directory / "history")
     for version, digest in testbed.exported_digests:
@@ -130,6 +135,9 @@ def run_campaign(arguments):
         for index, gap in enumerate(checked.fault_gaps)
         if gap.stall_seconds > MAX_WAIT_SECONDS
     ]
+    for gap, trial in zip(checked.fault_gaps, trials, strict=False):
+        if trial.stalls or gap.stall_seconds > MAX_WAIT_SECONDS:
+            print_diagnosis(testbed, gap.fault.start, gap.fault.end)
     result = asdict(checked)
     result["fault_gaps"] = [
         gap | {"member_waits": trial.member_waits}

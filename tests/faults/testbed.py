@@ -7,7 +7,8 @@ import asyncio
 import hashlib
 import json
 import shutil
-from collections import Counter
+import time
+from collections import Counter, deque
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -17,6 +18,7 @@ import numpy as np
 import tomlkit
 import urllib3
 from faults import namespaces
+from faults.diagnosis import print_diagnosis_on_error
 from support.cluster import start_cluster, wait_until
 
 from layerfair.cluster.local import LocalCluster
@@ -76,6 +78,7 @@ class Testbed:
     networks: dict = field(default_factory=dict)
     disks: dict = field(default_factory=dict)
     exported_digests: list = field(default_factory=list)  # (version, SHA-256 of the content)
+    failed_responses: deque = field(default_factory=partial(deque, maxlen=5))
 
     @property
     def servers(self):
@@ -94,9 +97,17 @@ class Testbed:
         headers = {"Authorization": f"Bearer {credential}"}
         with urllib3.PoolManager(ca_certs=str(kit.ca_path), retries=False) as pool:
             try:
-                return pool.request("GET", server.url + path, headers=headers, timeout=10)
-            except urllib3.exceptions.HTTPError:
+                response = pool.request("GET", server.url + path, headers=headers, timeout=10)
+            except urllib3.exceptions.HTTPError as error:
+                self._record_failure(server, path, repr(error))
                 return None
+        if response.status >= 400:
+            self._record_failure(server, path, f"{response.status} {response.data[:400]!r}")
+        return response
+
+    def _record_failure(self, server, path, description):
+        now = time.strftime("%H:%M:%S", time.gmtime())
+        self.failed_responses.append(f"{now} {get_name(server)} GET {path}: {description}")
 
     def get_document(self, server, path):
         response = self.send_admin_request(server, path)
@@ -150,7 +161,11 @@ class Testbed:
         return asyncio.run(read_intent_ids())
 
     def export_retained_versions(self, server):
-        """Add every retained version to `exported_digests`. A lost one raises TimeoutError."""
+        """Add every retained version to `exported_digests`. A lost one raises TimeoutError.
+
+        The oldest expire meanwhile. One listing at the end confirms that, since a listing for each
+        would let the next one expire if it took longer than a round.
+        """
         digests = {}
 
         def list_versions():
@@ -161,11 +176,14 @@ class Testbed:
             response = self.send_admin_request(server, f"/v1/admin/versions/{version}/model")
             if response and response.status == 200:
                 digests[version] = hashlib.sha256(response.data).hexdigest()
-            return version in digests or version not in list_versions()
+            return response and response.status in (200, 404)
 
-        for version in list_versions():
+        versions = list_versions()
+        for version in versions:
             wait_until(partial(export_version, version), interval=0.5)
-        assert digests, "no version is retained"
+        missing = set(versions).intersection(list_versions()) - digests.keys()
+        assert not missing, f"versions {sorted(missing)} are listed, but their export returned 404"
+        assert digests, f"none of the versions {versions} was exported before it expired"
         self.exported_digests += digests.items()
 
 
@@ -186,7 +204,7 @@ def start_testbed(directory, server_count, parameter_count, use_namespaces, trai
         )
         testbed = Testbed(directory, cluster)
     try:
-        with testbed.cluster:
+        with testbed.cluster, print_diagnosis_on_error(testbed):
             testbed.wait_until_healthy()
             yield testbed
     finally:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -44,6 +44,8 @@ _INDEX_WAIT_SECONDS = 2.0
 # A current index needs about this long for a new batch of rounds, and so do those of the peers.
 _PEER_DELAY_SECONDS = 0.2
 _SUMMARY_WAIT_SECONDS = 5.0
+# Each metadata read costs round trips to a majority, and a round's record can have megabytes.
+_ROUNDS_PER_READ = 10
 
 
 def list_outcome_keys(member_id: str, update_id: str) -> list[str]:
@@ -127,10 +129,24 @@ class RoundLookup:
 
     async def get_round(self, number: int) -> CommittedRound:
         """Return the record and evaluations of the committed round `number`."""
-        round_key = keys.build_key(keys.ROUNDS, number)
-        evaluations = keys.build_range(keys.EVALUATIONS, number)
-        snapshot = await self.metadata.read(round_key, evaluations, keys.ARCHIVE)
-        if record := find_record(snapshot, round_key, RoundRecord):
+        return await self._decode_round(await self._read_rounds([number]), number)
+
+    async def iterate_rounds(self, numbers: Sequence[int]) -> AsyncIterator[CommittedRound]:
+        """Yield the committed rounds `numbers`. They are read in batches, and decoded singly."""
+        for start in range(0, len(numbers), _ROUNDS_PER_READ):
+            snapshot = await self._read_rounds(batch := numbers[start : start + _ROUNDS_PER_READ])
+            for number in batch:
+                yield await self._decode_round(snapshot, number)
+
+    async def _read_rounds(self, numbers: Sequence[int]) -> Snapshot:
+        return await self.metadata.read(
+            *(keys.build_key(keys.ROUNDS, number) for number in numbers),
+            *(keys.build_range(keys.EVALUATIONS, number) for number in numbers),
+            keys.ARCHIVE,
+        )
+
+    async def _decode_round(self, snapshot: Snapshot, number: int) -> CommittedRound:
+        if record := find_record(snapshot, keys.build_key(keys.ROUNDS, number), RoundRecord):
             return CommittedRound(record, list_evaluations(snapshot, number))
         if is_round_lost(get_archive(snapshot), number):
             raise RequestError("report_not_found", f"round {number} is lost: disks were damaged")

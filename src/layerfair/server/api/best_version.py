@@ -23,10 +23,10 @@ async def read_best_version(
     context: ModelContext, summaries: Sequence[Summary], release: Release | None
 ) -> BestVersion:
     metric = get_primary_metric(await context.metadata.read(*keys.SETTINGS_KEYS))
-    tables = {}
-    for summary in summaries:
-        committed = await context.lookup.get_round(summary["round_number"])
-        tables[summary["version"]] = await asyncio.to_thread(build_round_table, committed)
+    tables = {
+        committed.record.number: await asyncio.to_thread(build_round_table, committed)
+        async for committed in context.lookup.iterate_rounds([s["round_number"] for s in summaries])
+    }
     version = await asyncio.to_thread(find_best_version, summaries, tables, metric)
     if version is None or release is None:
         return BestVersion(version)
