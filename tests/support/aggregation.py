@@ -80,7 +80,16 @@ class RoundRunner:
     def get_columns(self, report):
         return np.concatenate([self.columns[int(name)] for name in report.layer_names])
 
-    def run_round(self, deltas, losses=1.0, members=None, staleness=0, sample_counts=10, **inputs):
+    def run_round(
+        self,
+        deltas,
+        losses=1.0,
+        members=None,
+        staleness=0,
+        sample_counts=10,
+        stand_in_delta=None,
+        **inputs,
+    ):
         deltas = np.asarray(deltas, np.float32)
         member_ids = [
             f"{member:04}" for member in (range(len(deltas)) if members is None else members)
@@ -94,7 +103,8 @@ class RoundRunner:
         live_rows = dict(zip(member_ids, deltas, strict=True))
         matrix = np.zeros((len(plan.rows), deltas.shape[1]), np.float32)
         for index, row in enumerate(plan.rows):
-            matrix[index] = (live_rows if row.kind == "live" else self.stored_rows)[row.member_id]
+            rows = {"live": live_rows, "stand_in": {None: stand_in_delta}}
+            matrix[index] = rows.get(row.kind, self.stored_rows)[row.member_id]
         blocks = [matrix[:, columns[0] : columns[-1] + 1] for columns in self.columns]
         grams = [np.zeros((len(matrix), len(matrix))) for _ in blocks]
         for gram, block in zip(grams, blocks, strict=True):

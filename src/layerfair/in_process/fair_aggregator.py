@@ -18,10 +18,12 @@ from layerfair.aggregation import (
     RoundInputs,
     RoundOutcome,
     RoundPlan,
+    Row,
     UpdateSummary,
 )
 from layerfair.aggregation.records import ReleaseReference
 from layerfair.aggregation.settings import Strategy
+from layerfair.errors import ConfigurationError
 from layerfair.in_process.checkpoint import CheckpointHeader, read_checkpoint, write_checkpoint
 from layerfair.in_process.encodings import EXACT_ENCODINGS, Encodings
 from layerfair.in_process.inputs import (
@@ -40,6 +42,7 @@ from layerfair.in_process.row_matrix import (
     Vector,
     copy_row,
 )
+from layerfair.in_process.stand_ins import ModelFunction, StandInTracker, complete_delta
 from layerfair.in_process.threads import MapFunction, open_thread_pool
 from layerfair.protocol.encodings import MAX_DELTA_MAGNITUDE
 from layerfair.protocol.policy import (
@@ -52,11 +55,13 @@ from layerfair.protocol.primary_metric import (
     DEFAULT_PRIMARY_METRIC,
     resolve_metric_name,
 )
+from layerfair.protocol.stand_in import StandInReport
 from layerfair.tensors import Weights, apply_step, build_schema
 from layerfair.tensors.assumed_ties import assume_ties
 from layerfair.tensors.deltas import check_delta_values, check_tied_changes
 from layerfair.tensors.dither import compute_dither
 from layerfair.tensors.schema_migration import split_buffer_layers
+from layerfair.tensors.stand_in import StandIn
 
 _RETAINED_BYTES = 2**29
 # Below this model size, contention for the GIL costs more than threads gain.
@@ -83,6 +88,7 @@ class AggregationResult:
     # The version that the step was added to. `restore_reason` says why it is not the latest.
     base_version: int
     restore_reason: str | None
+    stand_in: StandInReport | None = None
 
 
 class FairAggregator:
@@ -94,6 +100,8 @@ class FairAggregator:
     and so can `pinned_versions`. `releases` has a candidate every `release_interval` rounds, and
     the model to deploy, as `primary_metric` decides. Memory holds one float32 copy of each member's
     last update, and three for releases. An instance is not thread-safe.
+
+    With `forward`, members that are absent for long get a stand-in update: see `stand_ins`.
     """
 
     def __init__(
@@ -102,6 +110,7 @@ class FairAggregator:
         *,
         settings: AggregationSettings | None = None,
         strategy: Strategy | None = None,
+        forward: ModelFunction | None = None,
         layers: Mapping[str, Sequence[str]] | None = None,
         buffers: Sequence[str] = (),
         frozen: Sequence[str] = (),
@@ -151,6 +160,7 @@ class FairAggregator:
         interval = validate_count("release_interval", release_interval, 1)
         self.releases = ReleaseTracker(self.schema, ReleaseRecord.create(interval, initial_version))
         self.primary_metric = resolve_metric_name(primary_metric, alert_rate)
+        self.stand_ins = StandInTracker(forward)
 
     @property
     def primary_metric(self) -> str:
@@ -181,12 +191,13 @@ class FairAggregator:
         restore_release: Release | None = None,
         has_paired_evaluations: bool = False,
         is_direction_dropped: bool = False,
+        stand_in: StandIn | None = None,
     ) -> AggregationResult:
         """Run one round. Members without an update are absent; invalid updates are rejected.
 
         A member's later update supersedes its earlier one. `evaluations` are of the latest
         version. `restore_version` republishes those weights and rejects every update. The last
-        four arguments are for replays of a deployment's rounds (docs/reports.md).
+        five arguments are for replays of a deployment's rounds (docs/reports.md).
         """
         update_list = list(updates)
 
@@ -210,7 +221,9 @@ class FairAggregator:
         )
         if is_direction_dropped:
             self.state = self.state.drop_direction()
-        return self._run_round(update_list, read_delta, evaluations, inputs, restore_release)
+        return self._run_round(
+            update_list, read_delta, evaluations, inputs, restore_release, stand_in
+        )
 
     def aggregate_matrix(
         self,
@@ -247,7 +260,7 @@ class FairAggregator:
             )
             return self.encodings.round_update(self.schema, row)
 
-        return self._run_round(updates, read_delta, evaluations, RoundInputs(), None)
+        return self._run_round(updates, read_delta, evaluations, RoundInputs(), None, None)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the settings, retained versions, optimizer state and history to one file."""
@@ -269,13 +282,25 @@ class FairAggregator:
             releases=self.releases.record,
             tensor_names=tuple(self._versions[self.version]),
             pinned_versions=tuple(sorted(self._pinned_versions)),
+            reference_versions=self.stand_ins.release_versions,
         )
+        arrays |= self.stand_ins.export_arrays()
         write_checkpoint(Path(path), header, arrays | self.releases.export_arrays())
 
     @classmethod
-    def load(cls, path: str | os.PathLike[str], *, thread_count: int | None = None) -> Self:
+    def load(
+        cls,
+        path: str | os.PathLike[str],
+        *,
+        forward: ModelFunction | None = None,
+        thread_count: int | None = None,
+    ) -> Self:
         """Return an aggregator that continues exactly where the one passed to `save` was."""
         header, arrays = read_checkpoint(Path(path))
+        if header.reference_versions and forward is None:
+            raise ConfigurationError(
+                f"{path} has members' references, so load needs the `forward` argument"
+            )
         names = header.tensor_names or tuple(header.schema.tensor_by_name)
         versions = {
             version: {name: arrays[f"versions/{version}/{name}"].copy() for name in names}
@@ -284,6 +309,7 @@ class FairAggregator:
         aggregator = cls(
             versions[header.state.version],
             settings=header.settings,
+            forward=forward,
             tied_names=(),  # The saved schema replaces the derived one.
             frozen=[tensor.name for tensor in header.schema.tensors if tensor.is_frozen],
             encodings=header.encodings,
@@ -301,6 +327,7 @@ class FairAggregator:
         aggregator.releases = ReleaseTracker(aggregator.schema, record, arrays, names)
         keys = [*header.state.stored_member_ids, *[None] * header.state.history.has_direction]
         aggregator._stored_rows = {key: arrays[_get_row_key(key)].copy() for key in keys}
+        aggregator.stand_ins.import_arrays(header.reference_versions, arrays)
         return aggregator
 
     def _run_round(
@@ -310,6 +337,7 @@ class FairAggregator:
         evaluations: Evaluations | None,
         inputs: RoundInputs,
         restore_release: Release | None,
+        stand_in: StandIn | None,
     ) -> AggregationResult:
         if self.releases.record.should_restore:
             restore_release = self.releases.current
@@ -318,6 +346,10 @@ class FairAggregator:
             inputs = replace(inputs, restore_release=reference)
         if self.releases.has_paired_evaluations:
             inputs = replace(inputs, has_paired_evaluations=True)
+        if stand_in is None and self.stand_ins.references:
+            request = aggregation.request_stand_in(self.settings, self.state)
+            stand_in = self.stand_ins.compute_update(request, self._versions[self.version])
+        inputs = replace(inputs, stand_in=stand_in.summary if stand_in else None)
         evaluation_summaries, evaluation_rejections = summarize_evaluations(evaluations or {})
         with open_thread_pool(self._thread_count) as map_tasks:
             summaries, live_rows, ignored_updates = admit_updates(
@@ -328,7 +360,12 @@ class FairAggregator:
             rows = [
                 (live_rows if row.kind == "live" else self._stored_rows)[row.member_id]
                 for row in plan.rows
+                if row.kind != "stand_in"
             ]
+            if stand_in and plan.stand_in:
+                view = DeltaView(self.schema, complete_delta(self.schema, stand_in.delta))
+                row_data = self.encodings.round_update(self.schema, view, stand_in.encoding)
+                rows.insert(plan.rows.index(Row("stand_in")), row_data)
             outcome, direction = self._solve_round(plan, rows, map_tasks)
             if restore_release and plan.restored_release is not None:
                 base = copy_weights(restore_release.weights)
@@ -349,6 +386,8 @@ class FairAggregator:
         self._versions[self.version] = weights
         if (version := inputs.restore_version) is not None:
             self.releases.apply_rollback(version, weights, self.state.lineage.is_discarded(version))
+        revoked_ids = set(inputs.removed_member_ids).difference(inputs.dropped_member_ids)
+        self.stand_ins.drop_references(revoked_ids, inputs.restore_version)
         self.releases.add_version(plan, self.state, self._versions, self.encodings)
         rejections = {
             member_id: reason
@@ -366,6 +405,7 @@ class FairAggregator:
             outlier_member_ids=outcome.outlier_member_ids,
             base_version=plan.base_version,
             restore_reason=plan.restore_reason,
+            stand_in=outcome.stand_in,
         )
 
     def _store_history(

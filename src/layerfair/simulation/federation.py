@@ -11,6 +11,8 @@ from layerfair.simulation.interfaces import FloatArray, Split
 from layerfair.simulation.network import Float32Array, IndexArray, Network
 from layerfair.simulation.scenarios import Scenario, get_scenario
 from layerfair.simulation.weights import Weights, flatten_weights, unflatten_weights
+from layerfair.tensors.reference_file import MAX_SOURCE_ROW_COUNT, Inputs
+from layerfair.tensors.stand_in import Backward
 
 # Its multiples modulo 1 are evenly spread over any range of consecutive rows.
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
@@ -110,6 +112,17 @@ class ScenarioFederation:
             evaluations = map(evaluate_binary_predictions, losses, expected, predictions)
             self.validation_results.update(zip(member_indices.tolist(), evaluations, strict=True))
         return losses, (predictions == expected).mean(1)
+
+    def sample_inputs(self, member_index: int) -> Inputs:
+        """Return the training rows from which a member builds its references."""
+        start = self._row_offsets[member_index]
+        row_count = min(self.row_counts[member_index], MAX_SOURCE_ROW_COUNT)
+        return {"features": self.dataset.train_features[start : start + row_count]}
+
+    def run_forward(self, weights: Weights, inputs: Inputs) -> tuple[Float32Array, Backward]:
+        parameters = flatten_weights(weights, self.initial_weights)
+        logits, backward = self.network.differentiate_logits(parameters, inputs["features"])
+        return logits, lambda gradient: unflatten_weights(backward(gradient), self.initial_weights)
 
     def select_training_rows(
         self, member_indices: IndexArray, quantiles: FloatArray, round_number: int

@@ -19,6 +19,8 @@ class Federation(Protocol):
 
     Members report only a loss and an accuracy, unless the optional attribute `validation_results`
     has, by index, the whole `Evaluation` from their latest evaluation on validation rows.
+    Absent members get a stand-in update if there are the optional methods `sample_inputs` and
+    `run_forward`, like those of `ScenarioFederation`.
     """
 
     member_ids: list[str]

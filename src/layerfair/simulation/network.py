@@ -4,6 +4,7 @@ Parameters are one flat float32 vector. Each layer stores its weight (inputs x o
 before its bias, so one matrix product with a constant input of 1 applies both.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Literal
@@ -64,6 +65,21 @@ class Network:
             for start in range(0, len(features), _INFERENCE_ROW_COUNT)
         )
         return np.concatenate([_run_forward(layers, chunk)[0][0] for chunk in chunks], axis=1)
+
+    def differentiate_logits(
+        self, parameters: Float32Array, features: Float32Array
+    ) -> tuple[Float32Array, Callable[[Float32Array], Float32Array]]:
+        """Return (rows, outputs) logits, and a map from their gradient to that of `parameters`."""
+        layers = self._split_layers(parameters[None])
+        logits, inputs = _run_forward(layers, features[None])
+
+        def run_backward(logit_gradient: Float32Array) -> Float32Array:
+            gradient = np.zeros_like(parameters)
+            targets = self._split_layers(gradient[None])
+            _subtract_backward(layers, targets, inputs, -logit_gradient.T[None])
+            return gradient
+
+        return logits[0].T, run_backward
 
     def compute_losses(self, logits: Float32Array, labels: IndexArray) -> Float32Array:
         """Return each row's cross-entropy."""
@@ -161,15 +177,25 @@ class Network:
                 labels[:, None] == np.arange(self.class_count)[:, None]
             )
         error = (error * (learning_rate / labels.shape[1])).astype(np.float32)
-        for index in reversed(range(len(layers))):
-            gradient = inputs[index] @ error.transpose(0, 2, 1)
-            if index > 0:
-                propagated = layers[index][:, :-1] @ error
-                propagated *= inputs[index][:, :-1] > 0
-                if index < len(layers) - 1:
-                    propagated += error
-                error = propagated
-            targets[index] -= gradient
+        _subtract_backward(layers, targets, inputs, error)
+
+
+def _subtract_backward(
+    layers: list[Float32Array],
+    targets: list[Float32Array],
+    inputs: list[Float32Array],
+    error: Float32Array,
+) -> None:
+    """Subtract the gradient at `layers` from `targets`, given that of the logits as `error`."""
+    for index in reversed(range(len(layers))):
+        gradient = inputs[index] @ error.transpose(0, 2, 1)
+        if index > 0:
+            propagated = layers[index][:, :-1] @ error
+            propagated *= inputs[index][:, :-1] > 0
+            if index < len(layers) - 1:
+                propagated += error
+            error = propagated
+        targets[index] -= gradient
 
 
 def _run_forward(

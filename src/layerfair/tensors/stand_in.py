@@ -5,13 +5,13 @@ Measurements: journal/long-absence-designs.md.
 
 import math
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from layerfair.protocol.encodings import MAX_DELTA_MAGNITUDE
+from layerfair.protocol.encodings import MAX_DELTA_MAGNITUDE, Encoding
 from layerfair.protocol.stand_in import StandInRequest, StandInSummary
 from layerfair.tensors.reference_file import (
     MIN_ROW_COUNT,
@@ -40,7 +40,9 @@ class StandIn:
     summary: StandInSummary
     delta: Gradients
     # By selected member that is left out, why the model could not be run on its reference.
-    failures: dict[str, str]
+    failures: dict[str, str] = field(default_factory=dict)
+    # As in `MemberUpdate`: a replay passes "float32" for a delta that was rounded already.
+    encoding: Encoding | None = None
 
 
 def compute_stand_in(

@@ -45,8 +45,10 @@ def _find_similar_pairs(references: Sequence[Reference]) -> NDArray[np.bool_]:
     means, variances = np.stack([reference.column_moments for reference in references], axis=1)
     # Medians keep one member's extreme quantiles from changing the others' distances.
     means = means - np.median(means, axis=0)
-    scales = np.sqrt(np.median(variances + means**2, axis=0))
-    points = means / np.where(scales > 0, scales, np.inf)
+    # A column in which most members have the same constant can be what identifies the others.
+    moments = variances + means**2
+    scales = [np.median(column[column > 0]) if column.any() else 1.0 for column in moments.T]
+    points = means / np.sqrt(scales)
     squares = (points**2).sum(axis=1)
     distances = np.sqrt(np.maximum(squares[:, None] + squares - 2 * points @ points.T, 0))
     np.fill_diagonal(distances, np.inf)

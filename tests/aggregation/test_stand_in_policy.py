@@ -1,0 +1,137 @@
+"""The stand-in row keeps the bounds of history."""
+
+import copy
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from support.aggregation import STRATEGIES, RoundRunner, compute_cosines
+
+from layerfair.aggregation import Row, request_stand_in
+from layerfair.protocol.stand_in import StandInSummary
+
+SIZE = 400
+LIVE_COUNT = 6
+ROUNDS_PER_DAY = 144
+
+
+def create_runner(absent_count=3, absent_round_count=20, **settings):
+    """Return a runner whose members from 1000 on are absent, their IDs, and live updates."""
+    generator = np.random.default_rng(0)
+    signal = generator.standard_normal(SIZE)
+    deltas = signal + generator.standard_normal((LIVE_COUNT + absent_count, SIZE))
+    runner = RoundRunner([SIZE], momentum=0, **settings)
+    absent_members = range(1000, 1000 + absent_count)
+    runner.run_round(deltas, members=[*range(LIVE_COUNT), *absent_members])
+    runner.state = replace(runner.state, version=absent_round_count - 1)
+    runner.run_round(deltas[:LIVE_COUNT])
+    return runner, tuple(map(str, absent_members)), deltas[:LIVE_COUNT]
+
+
+def run_copy(runner, live, member_ids, delta, age=0, **inputs):
+    summary = StandInSummary(runner.state.version - age, member_ids)
+    return copy.deepcopy(runner).run_round(live, stand_in=summary, stand_in_delta=delta, **inputs)
+
+
+def draw_row(seed=1):
+    return np.random.default_rng(seed).standard_normal(SIZE)
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+@pytest.mark.parametrize("absent_count", [1, 300])
+@pytest.mark.parametrize("alignment", [-1, 0, 1])
+@pytest.mark.parametrize("scale", [1, 1e12])
+def test_stand_in_conflicts_with_no_live_update_and_stays_within_the_history_share(
+    strategy, absent_count, alignment, scale
+):
+    runner, member_ids, live = create_runner(absent_count, strategy=strategy)
+    delta = scale * (alignment * 3 * live.mean(axis=0) + draw_row())
+    record = run_copy(runner, live, member_ids, delta)
+    runner.settings = replace(runner.settings, max_history_share=0)
+    live_direction = runner.run_round(live).direction
+    distance = np.linalg.norm(record.direction - live_direction)
+    share = distance / (np.linalg.norm(live_direction) + distance)
+    assert compute_cosines(live, record.direction).min() >= -1e-6
+    assert share <= 0.4
+    report = record.outcome.stand_in
+    assert report.member_count == absent_count
+    assert report.step_share == pytest.approx(share, abs=1e-4)
+
+
+def test_step_follows_the_stand_in_instead_of_the_stored_updates():
+    runner, member_ids, live = create_runner()
+    record = run_copy(runner, live, member_ids, draw_row())
+    plain = runner.run_round(live)
+    assert compute_cosines([draw_row()], record.direction - plain.direction)[0] > 0.5
+    coefficients = dict(zip(record.plan.rows, record.solutions[0].coefficients, strict=True))
+    assert [coefficients[Row("stored", member_id)] for member_id in member_ids] == [0, 0, 0]
+    assert plain.outcome.stand_in is None
+
+
+def test_influence_stops_growing_with_the_norm_of_the_stand_in():
+    runner, member_ids, live = create_runner(absent_count=1)
+    short, long, extreme = (
+        run_copy(runner, live, member_ids, scale * draw_row()) for scale in (0.1, 10, 1e12)
+    )
+    np.testing.assert_allclose(extreme.direction, long.direction, atol=1e-4)
+    assert short.outcome.stand_in.step_share < long.outcome.stand_in.step_share < 0.3
+    assert extreme.outcome.state.norms.update_norms == short.outcome.state.norms.update_norms
+
+
+def test_stand_in_fades_with_the_absence_and_expires_after_more_than_nine_days():
+    shares = []
+    for day_count in (1, 5, 9, 10):
+        runner, member_ids, live = create_runner(absent_round_count=day_count * ROUNDS_PER_DAY)
+        report = run_copy(runner, live, member_ids, draw_row()).outcome.stand_in
+        shares.append(report.step_share if report else 0)
+        assert set(member_ids).issubset(runner.state.stored_member_ids) == (day_count < 10)
+    assert shares[0] > shares[1] > shares[2] > shares[3] == 0
+
+
+def test_weight_of_an_absent_member_has_halved_when_it_expires():
+    runner, member_ids, _ = create_runner(absent_round_count=1400)
+    request = request_stand_in(runner.settings, runner.state)
+    assert request.overdue_weights == dict.fromkeys(member_ids, 0.5)
+    assert len(request.present_member_ids) == LIVE_COUNT
+
+
+def test_late_stand_in_has_less_weight_and_is_then_ignored():
+    runner, member_ids, live = create_runner()
+    fresh, late, expired, future = (
+        run_copy(runner, live, member_ids, draw_row(), age) for age in (0, 3, 4, -1)
+    )
+    assert 0 < late.outcome.stand_in.step_share < 0.7 * fresh.outcome.stand_in.step_share
+    plain = runner.run_round(live)
+    assert expired.plan == future.plan == plain.plan
+
+
+def test_stand_in_represents_only_members_that_are_still_overdue():
+    runner, member_ids, live = create_runner()
+    members = [*range(LIVE_COUNT - 1), 1000]
+    record = run_copy(runner, live, (*member_ids, "0005"), draw_row(), members=members)
+    assert record.plan.stand_in.member_ids == member_ids[1:]
+
+
+def test_stand_in_is_ignored_if_one_of_its_members_was_removed():
+    runner, member_ids, live = create_runner()
+    record = run_copy(runner, live, member_ids, draw_row(), removed_member_ids=member_ids[:1])
+    assert record.plan.stand_in is None
+
+
+def test_stand_in_of_a_discarded_version_is_ignored():
+    runner, member_ids, live = create_runner()
+    runner.run_round(live)
+    runner.run_round(live, restore_version=runner.state.version - 1)
+    assert run_copy(runner, live, member_ids, draw_row(), age=1).plan.stand_in is None
+    assert run_copy(runner, live, member_ids, draw_row(), age=0).plan.stand_in is not None
+
+
+def test_stand_in_alone_makes_no_step():
+    runner, member_ids, _ = create_runner()
+    assert run_copy(runner, np.zeros((0, SIZE)), member_ids, draw_row()).plan.rows == ()
+
+
+@pytest.mark.parametrize("settings", [{"strategy": "average"}, {"max_history_age": 0}])
+def test_no_stand_in_is_requested_without_history(settings):
+    runner, _, _ = create_runner(**settings)
+    assert request_stand_in(runner.settings, runner.state).overdue_weights == {}
