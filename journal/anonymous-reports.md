@@ -35,3 +35,12 @@ a property: redrawing everything else of the other members changes no anonymous 
 
 P5 publishes each accuracy, and that of a model which flags no row is 1 minus the fraud rate. No report that keeps P5 can avoid that. The list has no
 names, and a member may withhold its accuracy.
+
+These options were decided by argument. An accuracy differs from 1 minus the fraud rate by at most the share of flagged rows, so the same holds
+for any model that flags few rows.
+
+| Option | Outcome |
+|---|---|
+| Omitting the accuracy of a member that flags no row | One flagged row in 10,000 still gives the rate to 0.01%, and the omission discloses a confusion matrix. |
+| Rounding to whole percents, or noise | Rates below 1% are then hidden in one report, but the accuracies no longer tell models apart. Many rounds average noise out. |
+| Listing only the AUC for members | Removes the leak. But members then get no per-member accuracy (P5), and programs that read `other_accuracies` break. |

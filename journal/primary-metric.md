@@ -26,7 +26,8 @@ Options without figures were decided by argument.
 | The metric of most evaluations of the version | One evaluation commits a round, so one member would choose. |
 | **The metric that most members have, with last known scores** | Chosen. Absent members' old scores would keep a metric for ever, so it is skipped once most evaluators, and more than the outlier limit, omit it. |
 
-At an exact tie, one further member still tips the majority. Every report names its metric for that reason.
+At an exact tie, one further member still tips the majority. Every report names its metric for that reason. No rule with a substitute avoids it:
+`docs/guarantees.md` has the argument. Hysteresis only moves the tie, and a fixed metric leaves deployments that never send it without a headline.
 
 The alert rate is part of the score's name, such as `recall_at_0.02`. A changed rate is then a changed metric, and needs no rule of its own.
 

@@ -109,6 +109,11 @@ class Checker:
         }
         for name in ("worst_decile", "mean", "gap_points"):
             expected[f"headline_{name}",] = headline["all_members"].get(name)
+        if summary["headline"]:
+            none_known = {"member_count": 0, "oldest_version": self.history.version}
+            known = headline.get("last_known", none_known)
+            expected["headline_last_known_members",] = known["member_count"]
+            expected["headline_oldest_score_version",] = known["oldest_version"]
         names = {"headline": headline.get("metric"), "fairness": summary["fairness_metric"]}
         expected |= {(f"{gauge}_metric", name): 1 for gauge, name in names.items() if name}
         for gauge, scores in (("score", summary["scores"]), ("named_score", summary["metrics"])):

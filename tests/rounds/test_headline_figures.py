@@ -40,6 +40,7 @@ def test_command_leads_with_the_figure_that_includes_absent_members(cluster):
     lines = run_command(cluster.admin_kit, "report").splitlines()
     assert lines[1] == "AUC of the worst 10%, absent members included: 60.0%"
     assert "35.0 points" in lines[2]
+    assert lines[3].endswith("2 last known scores of earlier weights, the oldest of version 2")
     rows = {line.split()[0]: line.split()[1:] for line in lines if line}
     assert rows["Recall"] == ["20.0%", "72.5%", "90.0%", "70.0", "90.0%"]
     assert rows["auc"][0] == "0.6000"
@@ -55,6 +56,8 @@ def test_gauges_include_absent_members(cluster):
     }
     assert values["layerfair_headline_worst_decile",] == pytest.approx(0.6)
     assert values["layerfair_headline_metric", "auc"] == 1
+    assert values["layerfair_headline_last_known_members",] == 2
+    assert values["layerfair_headline_oldest_score_version",] == 2
     assert values["layerfair_headline_gap_points",] == pytest.approx(35)
     assert values["layerfair_score", "all", "recall", "worst_decile"] == 0.2
     assert values["layerfair_score", "evaluated", "recall", "worst_decile"] == 0.9

@@ -80,8 +80,31 @@ def test_headline_has_the_first_metric_that_most_members_report(
 
 def test_regression_has_a_loss_summary_and_no_headline():
     report = create_report([LOSS_ONLY] * 3)
-    assert (report["headline"], report["fairness_metric"]) == (None, None)
+    assert (report["headline"], report["fairness_metric"]) == (None, "loss")
     assert report["loss_summary"]["all_members"]["mean"] == 0.5
+
+
+def test_last_known_auc_keeps_the_interval_of_its_own_rows():
+    uncertain = create_fraud_evaluation(positive_count=5, auc=0.8)
+    report = create_report([GOOD] * 3 + [ACCURACY_ONLY], [GOOD] * 3 + [uncertain])
+    assert report["behind_member_ids"] == []
+
+
+def test_round_with_only_losses_has_their_fairness_score(capsys):
+    print_round_report(report := create_report([Evaluation(n, None, 9) for n in (1, 2, 3)]), None)
+    assert report["fairness_score"] == pytest.approx(36 / (3 * 14))
+    assert "fairness score 0.8571 (loss)" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("earlier", [[], [GOOD] * 3])
+def test_round_with_only_failures_has_the_fairness_score_zero(earlier, capsys):
+    evaluations = [Evaluation(None, None, 1000)] * 2
+    report = create_report(evaluations, earlier)
+    for form in (report, anonymize_report(report, "m0")):
+        assert (form["fairness_score"], form["headline"]) == (0, None)
+        print_round_report(form, None)
+        assert "fairness score 0, because no evaluation succeeded" in capsys.readouterr().out
+    assert create_report(evaluations, earlier, None)["fairness_score"] is None
 
 
 @pytest.mark.parametrize("earlier", [[], [GOOD] * 4])

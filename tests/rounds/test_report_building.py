@@ -51,6 +51,10 @@ def test_confusion_matrix_gives_balanced_accuracy_recall_and_precision(matrix, e
     assert (stored.balanced_accuracy, stored.recall, stored.precision) == pytest.approx(expected)
 
 
+def test_fairness_score_of_tiny_accuracies_does_not_underflow():
+    assert build_report(create_round([0, 1e-300], 2), {})["fairness_score"] == pytest.approx(0.5)
+
+
 def test_report_of_an_earlier_format_keeps_its_mixed_headline():
     committed = create_round([0.4, 0.99], 2)
     committed = replace(committed, record=replace(committed.record, primary_metric=None))

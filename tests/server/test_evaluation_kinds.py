@@ -92,9 +92,10 @@ def test_report_holds_negative_losses_named_scores_and_local_tensors(cluster):
     assert members["member-002"]["uses_local_tensors"]
 
 
-def test_round_without_any_accuracy_commits_with_null_scores(cluster):
+def test_round_without_any_accuracy_has_the_fairness_score_of_its_losses(cluster):
     report = get_report(cluster, 2)
-    assert (report["mean_accuracy"], report["fairness_score"]) == (None, None)
+    assert report["mean_accuracy"] is None
+    assert (report["fairness_metric"], report["fairness_score"]) == ("loss", 1)
 
 
 def test_sample_count_is_required():

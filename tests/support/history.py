@@ -26,6 +26,7 @@ from layerfair.cluster.member_list import generate_member_ids
 from layerfair.coordinator.archiving import EVALUATION_WINDOW_ROUNDS
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys, records
+from layerfair.rounds.last_known import convert_evaluation
 from layerfair.rounds.receipts import derive_outcome
 from layerfair.rounds.transitions import list_version_records
 from layerfair.rpc import PeerTable, ServerHealth
@@ -89,12 +90,7 @@ def build_committed_rounds(source, digest, settings):
             commitment=commitment,
         )
         yield records.CommittedRound(record, tuple(result.evaluations))
-        last_known |= {
-            key: records.LastKnownScores(
-                *(getattr(evaluation, name) for name in records.LastKnownScores._fields)
-            )
-            for key, evaluation in current.items()
-        }
+        last_known |= {key: convert_evaluation(evaluation) for key, evaluation in current.items()}
         previous = current
 
 

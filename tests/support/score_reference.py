@@ -150,6 +150,15 @@ class ReferenceReport:
             values = [value for value, _ in self.list_all_members(self.headline_name)]
             headline["fairness_score"] = compute_jain_index(values)
             headline["metric"] = self.headline_name
+            versions = [
+                source["version"]
+                for key, source in self.list_sources(self.headline_name).items()
+                if not self.known[key][1]
+                and self.headline_name not in measure_scores(self.current.get(key))
+            ]
+            if versions:
+                summary = {"member_count": len(versions), "oldest_version": min(versions)}
+                headline["last_known"] = summary
         states = [get_state(evaluation) for evaluation in self.current.values()]
         losses = [
             (e["loss"], e["sample_count"])
@@ -158,6 +167,8 @@ class ReferenceReport:
         ]
         fairness_metric = next(filter(self.list_evaluated, self.compared_names), None)
         measured = self.list_evaluated(fairness_metric)
+        if losses and not measured:
+            fairness_metric, measured = "loss", losses
         return {
             "headline": headline,
             "scores": {name: self.summarize_score(name) for name in SCORE_NAMES},
@@ -166,7 +177,9 @@ class ReferenceReport:
             "evaluation_count": len(states),
             "failed_evaluation_count": states.count("failed"),
             "fairness_metric": fairness_metric,
-            "fairness_score": compute_jain_index([value for value, _ in measured]),
+            "fairness_score": 0
+            if "failed" in states and not losses
+            else compute_jain_index([value for value, _ in measured]),
         }
 
     def summarize_round(self):

@@ -124,6 +124,16 @@ def invent_last_known_accuracy(editor):
     editor.edit_reports(lambda report: report["members"].update({"member-001": entry}))
 
 
+def change_auc(editor, field="metrics"):
+    def edit_report(report):
+        entry = next(entry for entry in report["members"].values() if entry["accuracy"])
+        entry[field] = entry["metrics"] | {"auc": 0.25}
+        if field == "last_known_metrics":
+            entry["last_known_version"] = 4
+
+    editor.edit_reports(edit_report)
+
+
 def lose_evaluation(editor):
     def remove_accuracies(report):
         for entry in report["members"].values():
@@ -218,6 +228,12 @@ ANOMALIES = [
     ("P5.accuracy", lambda e: e.edit_reports(lambda r: r.update(members=e.reports[4]["members"]))),
     ("P5.accuracy", report_second_evaluation),
     ("P5.accuracy", invent_last_known_accuracy),
+    ("P5.accuracy", change_auc),
+    ("P5.accuracy", lambda e: change_auc(e, "last_known_metrics")),
+    ("P5.score", change_auc),
+    ("P5.score", lambda e: e.edit_reports(lambda r: r["headline"].update(metric="accuracy"))),
+    ("P5.score", lambda e: e.edit_reports(lambda r: r["headline"].update(fairness_score=0.5))),
+    ("P5.score", lambda e: e.edit_reports(lambda r: r["headline"].update(last_known={}))),
     ("P5.evaluation_lost", lose_evaluation),
     ("P5.wrong_digest", lambda e: e.append_evaluation(204, evaluation={"digest": OTHER_DIGEST})),
     (
@@ -274,6 +290,7 @@ def test_recorded_history_has_no_violation(recorded_history):
     assert result.replayed_round_count == len(recorded_history.final_reports) >= ROUND_COUNT
     assert result.receipt_counts["committed"] >= 3 * ROUND_COUNT
     assert_compact_rounds(result)
+    assert {r["fairness_metric"] for r in recorded_history.final_reports.values()} == {"auc"}
     assert Editor(recorded_history).list_checks() == set()
 
 

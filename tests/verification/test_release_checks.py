@@ -106,6 +106,10 @@ ANOMALIES = [
     ),
     ("P5.release_evaluation_lost", edit_reports("candidate", lambda r: r["members"].popitem())),
     ("P5.release_score", edit_reports("release", lambda r: r.update(fairness_score=0.5))),
+    (
+        "P5.release_score",
+        edit_reports("release", lambda r: r["headline"].update(metric="accuracy")),
+    ),
     ("P5.wrong_digest", accept_wrong_digest),
     ("P5.anonymous_release_report", edit_anonymous_report("release", other_accuracies=[0.1])),
     ("P5.anonymous_release_report", edit_anonymous_report("candidate", own_result={})),

@@ -33,7 +33,10 @@ def summarize_accuracies(values: Iterable[float]) -> AccuracySummary:
         raise ValueError("values must contain at least one accuracy")
     mean = statistics.fmean(ordered)
     # Subtracting one value makes the deviation of equal values exactly zero.
-    standard_deviation = float(np.std(np.array(ordered) - ordered[0]))
+    differences = np.array(ordered) - ordered[0]
+    # Scaling by a power of two is exact, and prevents the underflow of the squares.
+    exponent = math.frexp(differences[-1])[1]
+    standard_deviation = math.ldexp(float(np.std(np.ldexp(differences, -exponent))), exponent)
     angle = math.atan2(standard_deviation, mean)
     return AccuracySummary(
         fairness_score=math.cos(angle) ** 2,

@@ -22,7 +22,7 @@ from layerfair.rounds.records import CommittedRound
 from layerfair.rounds.reports import describe_own_results, summarize_round
 
 # Increase this when the fields of a summary change, so that the summaries are rebuilt.
-_SUMMARY_VERSION = 5
+_SUMMARY_VERSION = 6
 _FIRST_VERIFIED_VERSION = 4
 # `rounds.content` is a frame's content, and `update_rounds` lists the frames that may hold an
 # update. An upgrade keeps the rows of format version 1, which have a `summary`, a CommittedRound as

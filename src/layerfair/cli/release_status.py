@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from layerfair._support.text import format_count, format_duration
 from layerfair.cli.output import format_percentage, format_score
 from layerfair.protocol.primary_metric import describe_metric
+from layerfair.protocol.report_columns import describe_last_known_scores
 
 if TYPE_CHECKING:
     from layerfair.protocol.report import MemberResult
@@ -45,11 +46,12 @@ def _list_release_rows(release: "CurrentRelease") -> Iterator[tuple[str, str]]:
         f"{format_duration(release.age_seconds)} old: {release.reason}",
     )
     if headline := release.headline:
-        figures = headline["all_members"]
+        figures, last_known = headline["all_members"], describe_last_known_scores(headline)
         yield (
             "Its scores",
             f"worst 10% {format_percentage(figures['worst_decile'])}, "
-            f"mean {format_percentage(figures['mean'])} ({describe_metric(headline['metric'])})",
+            f"mean {format_percentage(figures['mean'])} ({describe_metric(headline['metric'])})"
+            + (f", with {last_known}" if last_known else ""),
         )
     if release.own_result:
         yield "Your scores on it", _describe_result(release.own_result)

@@ -12,9 +12,12 @@ from layerfair._support.text import format_count
 from layerfair.cli.output import format_percentage, format_score, format_time, print_table
 from layerfair.protocol.primary_metric import describe_metric, list_preferred_metrics
 from layerfair.protocol.report_columns import (
+    describe_last_known_scores,
     get_last_known_score,
+    get_last_known_version,
     get_member_interval,
     get_member_score,
+    get_member_state,
     list_metric_names,
 )
 
@@ -44,10 +47,13 @@ def print_round_report(report: Report, member_limit: int | None) -> None:
             f"Gap to the {reference}: {figures['gap_points']:z.1f} points; "
             f"Jain's index {headline['fairness_score']:.4f}"
         )
+        _print_last_known_note(headline)
     fairness = ""
     if metric := report["fairness_metric"]:
         fairness = f"; their fairness score {report['fairness_score']:.4f}"
         fairness += f" ({describe_metric(metric)})"
+    elif report["fairness_score"] == 0:
+        fairness = "; fairness score 0, because no evaluation succeeded"
     typer.echo(
         f"{format_count(report['update_count'], 'update')}; {report['evaluation_count']} of "
         f"{report['member_count']} members evaluated ({format_percentage(report['coverage'])})"
@@ -85,6 +91,12 @@ def _print_headline(headline: Headline | None) -> None:
             f"{format_percentage(figures['worst_decile'])}, "
             f"mean {format_percentage(figures['mean'])}"
         )
+        _print_last_known_note(headline)
+
+
+def _print_last_known_note(headline: Headline) -> None:
+    if description := describe_last_known_scores(headline):
+        typer.echo(f"These figures and the statistics below include {description}")
 
 
 def print_candidate_report(report: CandidateReport, member_limit: int | None) -> None:
@@ -191,7 +203,9 @@ def _find_member_metric(member: MemberResult, metric: str, get_score: _ScoreGett
 
 
 def _describe_state(member: MemberResult, is_behind: bool) -> str:
-    state = member.get("state", "absent").replace("_", " ")
+    state = get_member_state(member).replace("_", " ")
+    if code := member.get("refusal_code"):
+        state = f"upload {state} ({code})"
     return state + ", behind" * is_behind + ", local tensors" * ("uses_local_tensors" in member)
 
 
@@ -200,7 +214,7 @@ def _describe_last_known(member: MemberResult, metric: str) -> str:
     name = _find_member_metric(member, metric, get_last_known_score)
     if (score := get_last_known_score(name, member)) is not None or "last_known_accuracy" in member:
         label, value = f"{describe_metric(name)} " * (name != metric), format_percentage(score)
-        parts.append(f"{label}{value} at version {member['last_known_version']}")
+        parts.append(f"{label}{value} at version {get_last_known_version(name, member)}")
     if "last_evaluated_version" in member:
         parts.append(f"last evaluated version {member['last_evaluated_version']}")
     if "has_last_evaluation_failed" in member:

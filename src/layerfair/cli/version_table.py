@@ -29,6 +29,16 @@ def _describe_evaluations(count: int | None, failed_count: int | None) -> object
     return f"{count}, {failed_count} failed" if failed_count else count
 
 
+def _describe_oldest_score(versions: Sequence[dict[str, Any]]) -> str:
+    summaries = ((version["headline"] or {}).get("last_known") for version in versions)
+    if not (oldest_versions := [summary["oldest_version"] for summary in summaries if summary]):
+        return ""
+    return (
+        f" Their last known scores are as old as version {min(oldest_versions)}; "
+        "see `layerfair report VERSION`."
+    )
+
+
 def print_versions(
     versions: Sequence[dict[str, Any]], discarded_ranges: Sequence[tuple[int, int]]
 ) -> None:
@@ -60,4 +70,5 @@ def print_versions(
     print_table(headers, rows)
     if names:
         score_name = " or ".join(map(describe_metric, sorted(names)))
-        typer.echo(f"Percentages are {score_name}. All scores include absent members.")
+        note = _describe_oldest_score(versions)
+        typer.echo(f"Percentages are {score_name}. All scores include absent members.{note}")

@@ -23,7 +23,7 @@ MetricName = Annotated[
     str,
     Field(
         description='"auc", "average_precision", "balanced_accuracy", "accuracy", or "recall_at_" '
-        'and an alert rate, such as "recall_at_0.01".'
+        'and an alert rate, such as "recall_at_0.01". A `fairness_metric` can also be "loss".'
     ),
 ]
 Interval = tuple[Fraction, Fraction]
@@ -50,11 +50,19 @@ class Score(TypedDict):
     evaluated: ScoreStatistics | None
 
 
+class LastKnownSummary(TypedDict):
+    """The scores in `all_members` that were measured on earlier weights."""
+
+    member_count: Count
+    oldest_version: Count
+
+
 class Headline(Score):
     """The members' scores in `metric`: the primary metric, if most members report it."""
 
     metric: MetricName
     fairness_score: Fraction
+    last_known: NotRequired[LastKnownSummary]
 
 
 class MetricStatistics(TypedDict):
@@ -186,7 +194,9 @@ class MemberResult(TypedDict, total=False):
     uses_local_tensors: bool
     last_evaluated_version: Count
     has_last_evaluation_failed: bool
+    refusal_code: str
     last_known_version: Count
+    last_known_versions: dict[str, Count]
     last_known_accuracy: Fraction | None
     last_known_balanced_accuracy: Fraction | None
     last_known_recall: Fraction | None

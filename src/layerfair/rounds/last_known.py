@@ -7,6 +7,7 @@ from operator import attrgetter
 
 from layerfair.metadata import Range, Snapshot
 from layerfair.protocol.evaluation import MAX_METRIC_COUNT
+from layerfair.protocol.primary_metric import is_ranking_metric
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     Archive,
@@ -28,6 +29,9 @@ LastKnownByVersion = Mapping[int, LastKnown]
 # More than accept evaluations by default. Of older ones, only each member's latest counts late.
 _TRACKED_VERSION_COUNT = 48
 _UNKNOWN_COUNT = -1
+_EVALUATION_FIELDS = [
+    name for name in LastKnownScores._fields if name not in ("score_versions", "metric_row_counts")
+]
 _LATEST_PREFIXES = (keys.LATEST_EVALUATIONS, keys.LATEST_FAILURES)
 LATEST_RANGES = tuple(map(keys.build_range, _LATEST_PREFIXES))
 
@@ -42,7 +46,13 @@ def convert_evaluation(entry: StoredEvaluation) -> LastKnownScores:
         return LastKnownScores(
             entry.version, None, entry.sample_count, failed_version=entry.version
         )
-    return LastKnownScores(*(getattr(entry, name) for name in LastKnownScores._fields))
+    return LastKnownScores(*(getattr(entry, name) for name in _EVALUATION_FIELDS))
+
+
+def _list_score_versions(scores: LastKnownScores) -> dict[str, int]:
+    names = [name for name in scores.metrics or () if name != "accuracy"]
+    names += ["balanced_accuracy"] * (scores.balanced_accuracy is not None)
+    return {name: scores.get_score_version(name) for name in names}
 
 
 def _overlay_scores(older: LastKnownScores, newer: LastKnownScores) -> LastKnownScores:
@@ -59,7 +69,19 @@ def _overlay_scores(older: LastKnownScores, newer: LastKnownScores) -> LastKnown
         # Members choose the names, so the oldest ones must expire.
         metrics = newer.metrics | older.metrics | newer.metrics
         values["metrics"] = dict(islice(metrics.items(), 2 * MAX_METRIC_COUNT))
-    return older._replace(**values)
+    merged = older._replace(**values)
+    versions = _list_score_versions(older) | _list_score_versions(newer)
+    differing = {
+        n: versions[n] for n in _list_score_versions(merged) if versions[n] != merged.version
+    }
+    merged = merged._replace(score_versions=differing or None, metric_row_counts=None)
+    counts = {n: s.get_metric_row_count(n) for s in (older, newer) for n in s.metrics or ()}
+    counts = {
+        name: counts[name]
+        for name in filter(is_ranking_metric, merged.metrics or ())
+        if counts[name] != merged.get_metric_row_count(name)
+    }
+    return merged._replace(metric_row_counts=counts or None)
 
 
 def complete_evaluation(known: LastKnownScores | None, entry: StoredEvaluation) -> LastKnownScores:

@@ -216,6 +216,18 @@ class LastKnownScores(NamedTuple):
     balanced_sample_count: int | None = None
     failed_version: int | None = None
     """Set if the member's latest evaluation failed. The other scores are then earlier ones."""
+    score_versions: dict[str, int] | None = None
+    """By name, for the balanced accuracy and the `metrics` that are not of `version`."""
+    metric_row_counts: dict[str, int] | None = None
+    """By name, for the `metrics` whose `get_metric_row_count` the other fields do not give."""
+
+    def get_metric_row_count(self, name: str) -> int:
+        """Return the balanced or else plain sample count of the evaluation that measured `name`."""
+        default_count = self.balanced_sample_count or self.sample_count or 0
+        return (self.metric_row_counts or {}).get(name, default_count)
+
+    def get_score_version(self, metric: str) -> int:
+        return (self.score_versions or {}).get(metric, self.version)
 
     @property
     def has_scores(self) -> bool:
@@ -288,6 +300,8 @@ class Commitment:
         default_factory=dict
     )
     """The `last_known` scores of revoked members, for when one is enrolled again."""
+    refusal_codes: Annotated[dict[str, str], _OMITTED_IF_EMPTY] = field(default_factory=dict)
+    """For each member without an update or an evaluation whose latest upload was refused."""
 
     def select_last_known(self, member_ids: Container[str]) -> dict[str, LastKnownScores | None]:
         """Return `last_known`, with the scores of the revoked members among `member_ids`."""

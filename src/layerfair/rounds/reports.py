@@ -161,6 +161,9 @@ def build_report(
     for member_id, version in selected.commitment.last_evaluated_versions.items():
         if member_id not in selected.evaluations:
             members[member_id]["last_evaluated_version"] = version
+    for member_id, code in selected.commitment.refusal_codes.items():
+        if member_id not in selected.evaluations:
+            members[member_id]["refusal_code"] = code
     return {
         **summary,
         "visibility": "named",
@@ -284,7 +287,14 @@ def _describe_omitted(evaluation: StoredEvaluation, known: LastKnownScores | Non
     measured = evaluation.metrics or {}
     if metrics := {k: v for k, v in (known.metrics or {}).items() if k not in measured}:
         fields["last_known_metrics"] = metrics
-    return cast(MemberResult, {"last_known_version": known.version, **fields} if fields else {})
+    return cast(MemberResult, _describe_versions(known) | fields if fields else {})
+
+
+def _describe_versions(scores: LastKnownScores) -> dict[str, object]:
+    result: dict[str, object] = {"last_known_version": scores.version}
+    if scores.score_versions:
+        result["last_known_versions"] = scores.score_versions
+    return result
 
 
 def _describe_scores(evaluation: StoredEvaluation) -> MemberResult:
@@ -314,11 +324,8 @@ def _describe_scores(evaluation: StoredEvaluation) -> MemberResult:
 
 
 def _describe_last_known(scores: LastKnownScores) -> MemberResult:
-    result: MemberResult = {
-        "accuracy": None,
-        "last_known_version": scores.version,
-        "last_known_accuracy": scores.accuracy,
-    }
+    result = cast(MemberResult, {"accuracy": None} | _describe_versions(scores))
+    result["last_known_accuracy"] = scores.accuracy
     if has_confusion_matrix(scores):
         result["last_known_balanced_accuracy"] = scores.balanced_accuracy
     if has_confusion_matrix(scores) or (scores.recall, scores.precision) != (None, None):

@@ -54,7 +54,10 @@ def compute_score_interval(metric: str, scores: MemberScores) -> tuple[float, fl
     """Return the 95% interval of `get_score`, a single point if the row count is unknown."""
     if (score := get_score(metric, scores)) is None:
         return None
-    row_count = count_effective_rows(metric, scores.sample_count or 0, scores.balanced_sample_count)
+    count = scores.balanced_sample_count
+    if isinstance(scores, LastKnownScores):
+        count = scores.get_metric_row_count(metric)
+    row_count = count_effective_rows(metric, scores.sample_count or 0, count)
     return compute_confidence_interval(score, row_count) if row_count else (score, score)
 
 
@@ -93,6 +96,8 @@ class ScoreTable:
     """The metric of the headline."""
     has_sizes: bool = True
     """Whether both mappings are in order of descending row count."""
+    has_only_failures: bool = False
+    """Whether an evaluation of that version failed, and none has scores."""
 
     def choose_metric(self, metrics: Iterable[str]) -> str:
         """Return the first of `metrics` that most members report, or else the accuracy."""
@@ -176,18 +181,42 @@ class ScoreTable:
         if (score := self.summarize_score(self._get_headline_value)) is None:
             return None
         fairness = summarize_accuracies(self._list_scores(self._get_headline_value))
-        return {"metric": self.metric, **score, "fairness_score": fairness.fairness_score}
+        headline: Headline = {
+            "metric": self.metric,
+            "all_members": score["all_members"],
+            "evaluated": score["evaluated"],
+            "fairness_score": fairness.fairness_score,
+        }
+        if versions := self._list_last_known_versions():
+            headline["last_known"] = {
+                "member_count": len(versions),
+                "oldest_version": min(versions),
+            }
+        return headline
+
+    def _list_last_known_versions(self) -> list[int]:
+        """Return the version of each headline score that was not measured on this version."""
+        get_value = self._get_headline_value
+        measured_ids = {k for k, entry in self.evaluations.items() if get_value(entry) is not None}
+        return [
+            row.get_score_version(self.metric)
+            for key, row in self.rows.items()
+            if key not in measured_ids and row.failed_version is None and get_value(row) is not None
+        ]
 
     def _list_fairness_metrics(self) -> list[str]:
         """P5 needs a fairness score of this version, even if the headline has only older scores."""
-        return list_preferred_metrics(self.metric)
+        return [*list_preferred_metrics(self.metric), "loss"]
 
     def compute_statistics(self) -> Statistics:
         def list_measured(metric: str) -> list[float]:
-            return self.list_values(partial(get_score, metric), includes_absent=False)
+            get_value = attrgetter("loss") if metric == "loss" else partial(get_score, metric)
+            return self.list_values(get_value, includes_absent=False)
 
         metric = next(filter(list_measured, self._list_fairness_metrics()), None)
         fairness = summarize_accuracies(list_measured(metric)) if metric else None
+        # Jain's index is positive for scores from 0 to 1, so 0 identifies a failed version.
+        default_score = 0.0 if self.has_only_failures else None
         accuracies = list_measured("accuracy")
         deviation = summarize_accuracies(accuracies).standard_deviation if accuracies else None
         return {
@@ -196,7 +225,7 @@ class ScoreTable:
             "metrics": self.summarize_named_metrics(),
             "loss_summary": self.summarize_metric(attrgetter("loss")),
             "fairness_metric": metric,
-            "fairness_score": fairness.fairness_score if fairness else None,
+            "fairness_score": fairness.fairness_score if fairness else default_score,
             "fairness_angle": fairness.fairness_angle if fairness else None,
             "accuracy_standard_deviation": deviation,
         }
@@ -281,7 +310,8 @@ def build_score_table(
     """
     current = {entry.member_id: entry for entry in evaluations if entry.state == "evaluated"}
     if not current:
-        return ScoreTable({}, {}, "accuracy")
+        has_failed = bool(primary_metric) and any(entry.state == "failed" for entry in evaluations)
+        return ScoreTable({}, {}, "accuracy", has_only_failures=has_failed)
     if not is_merged:
         last_known = {key: scores for key, scores in last_known.items() if key not in current}
         evaluations = current.values()

@@ -38,6 +38,7 @@ from layerfair.rounds.records import (
     list_evaluations,
     list_records,
 )
+from layerfair.rounds.refusals import list_refusals
 from layerfair.rounds.schedule import RoundState
 
 STATE_KEYS = (
@@ -174,7 +175,8 @@ def list_version_records(published: Published) -> dict[str, bytes]:
 
 def list_commit_ranges(state: RoundState) -> list[Range]:
     versions = [build_range(keys.VERSIONS)] if state.has_pending_request else []
-    return [*list_score_ranges(state.published.version), build_range(keys.MEMBERS), *versions]
+    member_ranges = map(build_range, (keys.MEMBERS, keys.REFUSALS))
+    return [*list_score_ranges(state.published.version), *member_ranges, *versions]
 
 
 def _find_last_evaluated_versions(
@@ -220,6 +222,8 @@ def commit_round(
     revoked_ids = {member.member_id for member in members}.difference(
         enrolled_ids, (entry.member_id for entry in evaluations)
     )
+    present_ids = {entry.member_id for entry in evaluations}
+    present_ids |= record.publication.participant_ids if record.publication else set()
     commitment = Commitment(
         now,
         len(evaluations),
@@ -242,6 +246,11 @@ def commit_round(
             for key in sorted(earlier.last_known.keys() - set(enrolled_ids))
         },
         is_aborted=should_abort_round(state, evaluations),
+        refusal_codes={
+            member_id: refusals[0].code
+            for member_id in enrolled_ids
+            if member_id not in present_ids and (refusals := list_refusals(details, member_id))
+        },
     )
     record = replace(record, commitment=commitment)
     transaction = Transaction(get_revisions(state_snapshot, keys.PUBLISHED, keys.COMMITTED))

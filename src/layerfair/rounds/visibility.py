@@ -64,6 +64,7 @@ def publish_scores(table: ScoreTable, metric: str) -> ScoreTable:
             balanced_accuracy=rounded.pop("balanced_accuracy", None),
             metrics=rounded,
             failed_version=scores.failed_version,
+            score_versions=scores.score_versions if isinstance(scores, LastKnownScores) else None,
         )
 
     return ScoreTable(
@@ -71,6 +72,7 @@ def publish_scores(table: ScoreTable, metric: str) -> ScoreTable:
         {key: publish_row(entry) for key, entry in table.evaluations.items()},
         metric,
         has_sizes=False,
+        has_only_failures=table.has_only_failures,
     )
 
 

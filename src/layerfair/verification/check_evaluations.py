@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from layerfair.verification.check_reports import get_evaluated_members, list_distinct_reports
+from layerfair.verification.check_scores import get_score_version
 from layerfair.verification.history import Document, Event, History, Violation
 from layerfair.verification.timeline import (
     bound_newest_version,
@@ -14,7 +15,7 @@ from layerfair.verification.timeline import (
 from layerfair.verification.updates import build_update_traces
 
 _FIELDS_BY_STATE = {
-    "evaluated": ("loss", "accuracy", "sample_count"),
+    "evaluated": ("loss", "accuracy", "metrics", "sample_count"),
     "failed": ("loss", "sample_count"),
     "no_rows": ("sample_count",),
 }
@@ -42,7 +43,7 @@ def check_reported_evaluations(history: History) -> Iterator[Violation]:
     for report in list_distinct_reports(history):
         for member_id, version, values in _iterate_reported_values(report):
             sent = candidates[member_id, version]
-            if not any(values.items() <= evaluation.items() for evaluation in sent):
+            if not any(has_values(evaluation, values) for evaluation in sent):
                 yield Violation(
                     "P5.accuracy",
                     f"round {report['round_number']} revision {report['revision']} has "
@@ -60,6 +61,13 @@ def get_reported_values(entry: Document) -> Document:
     return {field: entry.get(field) for field in _FIELDS_BY_STATE[entry.get("state", "evaluated")]}
 
 
+def has_values(evaluation: Document, values: Document) -> bool:
+    """Return whether `evaluation` has `values`, in which the field `metric:NAME` is one score."""
+    scores = {f"metric:{name}": v for name, v in (evaluation.get("metrics") or {}).items()}
+    fields = evaluation | scores
+    return all(fields.get(field) == value for field, value in values.items())
+
+
 def _iterate_reported_values(report: Document) -> Iterator[tuple[str, int, Document]]:
     """Yield (member ID, evaluated version, values) for everything that a report attributes."""
     for version, entries in (
@@ -71,6 +79,8 @@ def _iterate_reported_values(report: Document) -> Iterator[tuple[str, int, Docum
     for member_id, entry in report["members"].items():
         if "last_known_accuracy" in entry:
             yield member_id, entry["last_known_version"], {"accuracy": entry["last_known_accuracy"]}
+        for name, score in entry.get("last_known_metrics", {}).items():
+            yield member_id, get_score_version(entry, name), {f"metric:{name}": score}
 
 
 def _find_first_evaluations(

@@ -1,17 +1,12 @@
 """P5 for releases and candidates: a report holds evaluations of exactly its weights."""
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 
 from layerfair.rounds.visibility import anonymize_reason
-from layerfair.verification.check_evaluations import get_reported_values
-from layerfair.verification.check_reports import (
-    compute_fairness_score,
-    compute_worst_decile,
-    list_known_accuracies,
-)
+from layerfair.verification.check_evaluations import get_reported_values, has_values
+from layerfair.verification.check_scores import list_wrong_scores
 from layerfair.verification.check_visibility import list_named_ids, list_wrongly_rounded_fields
 from layerfair.verification.history import RELEASE_KINDS, Document, Event, History, Violation
 from layerfair.verification.release_timeline import (
@@ -32,7 +27,7 @@ def _has_right_digests(event: Event) -> bool:
 def _is_reported_as(evaluation: Document | None, entry: Document | None) -> bool:
     if evaluation is None or entry is None:
         return evaluation is entry
-    return get_reported_values(entry).items() <= evaluation.items()
+    return has_values(evaluation, get_reported_values(entry))
 
 
 def check_pairs(history: History) -> Iterator[Violation]:
@@ -88,28 +83,11 @@ def check_release_results(history: History) -> Iterator[Violation]:
 
 def _has_right_scores(report: Document) -> bool:
     entries = report["members"].values()
-    accuracies = [entry["accuracy"] for entry in entries if entry["accuracy"] is not None]
     if report["evaluation_count"] != len(entries):
         return False
     if not any(entry["state"] == "evaluated" for entry in entries):
         return not (report["headline"] or report.get("origin") == "comparison")
-    if not accuracies:
-        return report["fairness_score"] is None
-    known = report.get("last_known_members", {})
-    known_accuracies = list_known_accuracies(
-        known.get(key, {}) | report["members"].get(key, {}) for key in {*known, *report["members"]}
-    )
-    return bool(report["headline"]) and all(
-        math.isclose(actual, expected)
-        for actual, expected in (
-            (report["fairness_score"], compute_fairness_score(accuracies)),
-            (report["headline"]["all_members"]["mean"], statistics.fmean(known_accuracies)),
-            (
-                report["headline"]["all_members"]["worst_decile"],
-                compute_worst_decile(known_accuracies),
-            ),
-        )
-    )
+    return not list_wrong_scores(report)
 
 
 def _identify_report(report: Document) -> tuple[object, ...]:

@@ -1,11 +1,12 @@
-"""P3 and P5: a committed report is permanent, and its scores follow from its accuracies."""
+"""P3 and P5: a committed report is permanent, and its scores follow from its members' entries."""
 
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from layerfair.protocol.receipts import ABORTED_ROUND_REASON
+from layerfair.verification.check_scores import compute_worst_decile, list_wrong_scores
 from layerfair.verification.history import Document, History, Violation
 from layerfair.verification.timeline import (
     Watermark,
@@ -111,11 +112,12 @@ def check_report_statistics(history: History) -> Iterator[Violation]:
         if len(report["members"]) != history.header["member_count"]:
             yield Violation("P5.members", f"{name} has the members {report['members']}")
             continue
-        actual_values = report | (report.get("headline") or {}).get("all_members", {})
+        for description in list_wrong_scores(report):
+            yield Violation("P5.score", f"{name} has {description}")
         for field, expected in _compute_statistics(report).items():
-            actual = actual_values.get(field)
+            actual = report.get(field)
             is_close = None not in (actual, expected) and math.isclose(
-                actual_values[field], expected, rel_tol=1e-9
+                report[field], expected, rel_tol=1e-9
             )
             if actual != expected and not is_close:
                 yield Violation("P5.score", f"{name} has {field}={actual}; {expected=}")
@@ -136,7 +138,7 @@ def check_report_statistics(history: History) -> Iterator[Violation]:
 
 
 def _compute_statistics(report: Document) -> Document:
-    """Return the fields that follow from the listed members. `worst_decile` is the headline's."""
+    """Return the fields that follow from the listed members."""
     members, evaluated = report["members"].values(), get_evaluated_members(report)
     accuracies = [entry["accuracy"] for entry in members if entry["accuracy"] is not None]
     counts = {
@@ -146,38 +148,13 @@ def _compute_statistics(report: Document) -> Document:
         "coverage": len(evaluated) / len(members),
     }
     if not accuracies:
-        return counts | dict.fromkeys(("fairness_score", "mean_accuracy", "worst_decile_accuracy"))
+        return counts | dict.fromkeys(("mean_accuracy", "worst_decile_accuracy"))
     scores = {
         "accuracy_standard_deviation": statistics.pstdev(accuracies),
-        "fairness_score": compute_fairness_score(accuracies),
         "mean_accuracy": statistics.fmean(accuracies),
         "worst_decile_accuracy": compute_worst_decile(accuracies),
     }
-    if (report.get("headline") or {}).get("metric") == "accuracy":
-        scores["worst_decile"] = compute_worst_decile(list_known_accuracies(members))
     return counts | scores
-
-
-def list_known_accuracies(entries: Iterable[Document]) -> list[float]:
-    """Return the values of `all_members`: measured, 0 after a failure, or else last known."""
-
-    def get_accuracy(entry: Document) -> float | None:
-        state, accuracy = entry.get("state"), entry["accuracy"]
-        if state == "failed" or (state != "evaluated" and entry.get("has_last_evaluation_failed")):
-            return 0.0
-        known: float | None = entry.get("last_known_accuracy") if accuracy is None else accuracy
-        return known
-
-    return [accuracy for accuracy in map(get_accuracy, entries) if accuracy is not None]
-
-
-def compute_fairness_score(accuracies: list[float]) -> float:
-    square_sum = len(accuracies) * sum(value**2 for value in accuracies)
-    return sum(accuracies) ** 2 / square_sum if square_sum else 1.0
-
-
-def compute_worst_decile(accuracies: list[float]) -> float:
-    return statistics.fmean(sorted(accuracies)[: math.ceil(len(accuracies) / 10)])
 
 
 def list_aborted_member_ids(report: Document) -> set[str]:

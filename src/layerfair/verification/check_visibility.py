@@ -6,10 +6,16 @@ import statistics
 from collections.abc import Iterable, Iterator, Set
 from typing import Any
 
-from layerfair.verification.check_reports import (
+from layerfair.verification.check_reports import list_distinct_reports
+from layerfair.verification.check_scores import (
     compute_fairness_score,
+    compute_version_fairness,
     compute_worst_decile,
-    list_distinct_reports,
+    get_score,
+    is_close,
+    list_entries,
+    list_scores,
+    summarize_last_known,
 )
 from layerfair.verification.history import Document, History, Violation
 
@@ -19,6 +25,7 @@ _NON_MEMBER_FIELDS = {
     *("layer_names", "tensor_names", "status", "state", "metric", "strategy", "visibility"),
     *("encoding", "step_encoding", "update_direction", "update_id", "release_approval"),
     *("origin", "outcome", "report_visibility", "primary_metric", "fairness_metric"),
+    "refusal_code",
 }
 _FLAT_FIELD = re.compile("(mean|worst_decile|largest_members)_(.+)")
 
@@ -66,34 +73,11 @@ def _list_expected_fields(report: Document, member_id: str) -> Document:
     }
 
 
-def _is_close(actual: Any, expected: Any) -> bool:
-    if isinstance(expected, dict) and isinstance(actual, dict):
-        return actual.keys() == expected.keys() and all(
-            _is_close(actual[name], value) for name, value in expected.items()
-        )
-    if isinstance(expected, float) and isinstance(actual, float):
-        return math.isclose(actual, expected, abs_tol=1e-9)
-    return bool(actual == expected)
-
-
-def _get_score(entry: Document, metric: str, prefix: str = "") -> float | None:
-    score: float | None = entry.get(prefix + metric)
-    return entry.get(f"{prefix}metrics", {}).get(metric) if score is None else score
-
-
 def _list_published_scores(entries: Iterable[Document], metric: str, is_known: bool) -> list[float]:
     """Return the rounded scores of the group `all_members` if `is_known`, or of `evaluated`."""
-
-    def get_known_score(entry: Document) -> float | None:
-        state, score = entry.get("state"), _get_score(entry, metric)
-        if state == "failed" or (state != "evaluated" and entry.get("has_last_evaluation_failed")):
-            return 0.0
-        return _get_score(entry, metric, "last_known_") if score is None else score
-
-    scores = (
-        get_known_score(entry) if is_known else _get_score(entry, metric) for entry in entries
+    return sorted(
+        round(round(100 * score, 1) / 100, 3) for score in list_scores(entries, metric, is_known)
     )
-    return sorted(round(round(100 * score, 1) / 100, 3) for score in scores if score is not None)
 
 
 def _compute_groups(entries: list[Document], metric: str, is_named: bool = False) -> Document:
@@ -115,8 +99,7 @@ def _compute_groups(entries: list[Document], metric: str, is_named: bool = False
 
 def _compute_anonymous_fields(view: Document, report: Document, member_id: str) -> Document:
     """Return the statistics that follow from the published scores of the whole `report`."""
-    members, known = report["members"], report.get("last_known_members", {})
-    entries = [known.get(key, {}) | members.get(key, {}) for key in {*known, *members}]
+    members, entries = report["members"], list_entries(report)
     others = [entry for key, entry in members.items() if key != member_id]
     metric = (report["headline"] or {}).get("metric")
     if metric == "balanced_accuracy" != report["primary_metric"]:
@@ -126,7 +109,7 @@ def _compute_anonymous_fields(view: Document, report: Document, member_id: str) 
     fairness_metric, accuracies = next(filter(measured.get, names), None), measured["accuracy"]
     values = measured.get(fairness_metric, [])
     if "revision" in report and fairness_metric:  # It has the reader's exact score.
-        own_score = _get_score(members.get(member_id, {}), fairness_metric)
+        own_score = get_score(members.get(member_id, {}), fairness_metric)
         values = _list_published_scores(others, fairness_metric, False)
         values += [] if own_score is None else [own_score]
     scores = {name: _compute_groups(entries, name) for name in report["scores"].keys() & names}
@@ -135,6 +118,7 @@ def _compute_anonymous_fields(view: Document, report: Document, member_id: str) 
         and {
             "metric": metric,
             **_compute_groups(entries, metric),
+            **summarize_last_known(entries, metric),
             "fairness_score": compute_fairness_score(_list_published_scores(entries, metric, True)),
         },
         "scores": scores,
@@ -144,7 +128,7 @@ def _compute_anonymous_fields(view: Document, report: Document, member_id: str) 
         "loss_summary": None,
         "anonymous_statistics": None,
         "fairness_metric": fairness_metric,
-        "fairness_score": compute_fairness_score(values) if values else None,
+        "fairness_score": compute_version_fairness(values, entries),
         "fairness_angle": math.atan2(statistics.pstdev(values), statistics.fmean(values))
         if values
         else None,
@@ -160,4 +144,4 @@ def _compute_anonymous_fields(view: Document, report: Document, member_id: str) 
 def list_wrongly_rounded_fields(view: Document, report: Document, member_id: str) -> list[str]:
     """Return the fields of `view` that are not exactly those of the rounded, published scores."""
     expected = _compute_anonymous_fields(view, report, member_id)
-    return [name for name, value in expected.items() if not _is_close(view.get(name), value)]
+    return [name for name, value in expected.items() if not is_close(view.get(name), value)]

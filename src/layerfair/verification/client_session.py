@@ -171,7 +171,7 @@ def _convert_arguments(model: ReceivedModel, evaluation: Document) -> tuple[Mode
 
 
 def _convert_evaluation(evaluation: Document) -> Evaluation:
-    return Evaluation(evaluation["loss"], evaluation["accuracy"], evaluation["sample_count"])
+    return Evaluation(**{name: value for name, value in evaluation.items() if name != "digest"})
 
 
 def _describe_weights(weights: Candidate | Release | None) -> Document | None:

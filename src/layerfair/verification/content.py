@@ -13,6 +13,7 @@ from layerfair.client import Model
 from layerfair.client.delta_file import create_delta_file
 from layerfair.protocol.encodings import ALIASES_METADATA_KEY, MAX_DELTA_MAGNITUDE, Encoding
 from layerfair.protocol.evaluation import MAX_LOSS, MAX_SAMPLE_COUNT
+from layerfair.protocol.primary_metric import resolve_metric_name
 from layerfair.protocol.release_headers import CandidateNotice
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import view_weights
@@ -27,6 +28,7 @@ _LOSS_PERIOD = 6
 _REGRESSION_PERIOD = 53
 _CANDIDATE_PERIOD = 12
 _LOSING_CANDIDATES = (3, 6, 7, 8)
+_METRIC_NAMES = ("auc", "average_precision", resolve_metric_name("recall_at_alert_rate"))
 
 
 @dataclass(frozen=True)
@@ -146,6 +148,7 @@ def create_evaluation(member_id: str, model: ReceivedModel, variant: int = 0) ->
         "loss": loss,
         "accuracy": generator.uniform(0.5, 1.0),
         "sample_count": generator.randrange(50, 5000),
+        "metrics": {name: generator.uniform(0.5, 1.0) for name in _METRIC_NAMES},
     }
 
 
@@ -161,7 +164,8 @@ def create_pair(member_id: str, notice: CandidateNotice, variant: int = 0) -> Do
         accuracy = generator.uniform(0.5, 0.6) + 0.3 * (is_better == (name == "candidate"))
         if digest:
             values = {"loss": 1 - accuracy, "accuracy": accuracy, "sample_count": sample_count}
-            pair[name] = {"digest": digest} | values
+            metrics = {key: accuracy + 0.02 * index for index, key in enumerate(_METRIC_NAMES, 1)}
+            pair[name] = {"digest": digest, **values, "metrics": metrics}
     return pair
 
 
@@ -172,4 +176,10 @@ def draw_extreme_values(generator: random.Random) -> Document:
         "accuracy": [None, 0.0, 1e-300, 1.0],
         "sample_count": [0, 1, MAX_SAMPLE_COUNT],
     }
-    return {name: generator.choice(choices[name]) for name in choices if generator.random() < 0.5}
+    values: Document = {
+        n: generator.choice(choices[n]) for n in choices if generator.random() < 0.5
+    }
+    if "accuracy" in values:
+        accuracy = values["accuracy"]
+        values["metrics"] = None if accuracy is None else dict.fromkeys(_METRIC_NAMES, accuracy)
+    return values

@@ -4,8 +4,12 @@ import csv
 import io
 from collections.abc import Iterator
 
-from layerfair.protocol.report import Report
-from layerfair.protocol.report_columns import list_metric_names
+from layerfair.protocol.report import MemberResult, Report
+from layerfair.protocol.report_columns import (
+    get_last_known_version,
+    get_member_state,
+    list_metric_names,
+)
 
 _COLUMNS = (
     "round_number",
@@ -30,6 +34,8 @@ _COLUMNS = (
     "uses_local_tensors",
     "last_evaluated_version",
     "update_direction",
+    "refusal_code",
+    "last_known_balanced_accuracy_version",
 )
 
 
@@ -40,14 +46,26 @@ def _escape_member_id(member_id: str, has_text_ids: bool) -> str:
     return f"'{member_id}" if member_id.lstrip().startswith(("=", "+", "-", "@")) else member_id
 
 
+def _list_last_known_cells(member: MemberResult) -> dict[str, object]:
+    cells: dict[str, object] = {}
+    for name, value in member.get("last_known_metrics", {}).items():
+        cells[f"last_known_metric:{name}"] = value
+        cells[f"last_known_version:{name}"] = get_last_known_version(name, member)
+    if member.get("last_known_balanced_accuracy") is not None:
+        version = get_last_known_version("balanced_accuracy", member)
+        cells["last_known_balanced_accuracy_version"] = version
+    return cells
+
+
 def _iterate_rows(report: Report, has_text_ids: bool) -> Iterator[dict[str, object]]:
     directions = {update["member_id"]: update["update_direction"] for update in report["updates"]}
     behind_ids, outlier_ids = set(report["behind_member_ids"]), set(report["outlier_member_ids"])
     for member_id, member in report["members"].items():
         low, high = member.get("confidence_interval", (None, None))
         yield {
-            "state": "absent",
             **member,
+            **_list_last_known_cells(member),
+            "state": get_member_state(member),
             **{f"metric:{name}": value for name, value in member.get("metrics", {}).items()},
             "member_id": _escape_member_id(member_id, has_text_ids),
             "has_update": member_id in directions,
@@ -65,7 +83,11 @@ def format_csv(report: Report, has_text_ids: bool) -> str:
     """Return the CSV text. It starts with a byte order mark, by which spreadsheets detect UTF-8."""
     output = io.StringIO()
     output.write("\ufeff")
-    columns = [*_COLUMNS, *(f"metric:{name}" for name in list_metric_names(report))]
+    prefixes, names = (
+        ("metric", "last_known_metric", "last_known_version"),
+        list_metric_names(report),
+    )
+    columns = [*_COLUMNS, *(f"{prefix}:{name}" for prefix in prefixes for name in names)]
     writer = csv.DictWriter(output, columns, extrasaction="ignore")
     writer.writeheader()
     writer.writerows(

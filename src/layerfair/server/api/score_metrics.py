@@ -43,6 +43,17 @@ def list_score_metrics(summary: Summary) -> Iterator[GaugeMetricFamily]:
                 f"{description}, absent members included, in layerfair_headline_metric.",
                 value=value,
             )
+        known = headline.get("last_known")
+        yield GaugeMetricFamily(
+            "layerfair_headline_last_known_members",
+            "Members whose score in the headline gauges is of an earlier version.",
+            value=known["member_count"] if known else 0,
+        )
+        yield GaugeMetricFamily(
+            "layerfair_headline_oldest_score_version",
+            "The version of the oldest score in the headline gauges.",
+            value=known["oldest_version"] if known else summary["version"],
+        )
     yield _create_statistics_gauge(
         "layerfair_score",
         "Statistics of accuracy, balanced accuracy, recall and precision.",

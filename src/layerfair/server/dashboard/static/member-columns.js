@@ -37,7 +37,7 @@ function createIntervalPlot(standing, scale, mean) {
 
 /** An absent member's interval is in the report that it last evaluated. */
 function describeInterval(standing) {
-  const { memberId, interval, confidence_interval: accuracy, last_known_version: round } = standing;
+  const { memberId, interval, confidence_interval: accuracy, scoreVersion: round } = standing;
   if (interval && !standing.usesAccuracy) return formatInterval(interval);
   if (accuracy || !round) return [accuracy && "accuracy ", formatInterval(accuracy)];
   const href = buildViewUrl({ round, search: memberId, filter: null });
@@ -123,7 +123,7 @@ export function listColumns(standings, report, measure, baseline, ownId) {
         ...createIntervalFields(measure),
         // A member without the headline's score has only this one.
         ...createIntervalFields(ACCURACY_MEASURE),
-        last_known_version: (standing) => standing.last_known_version,
+        last_known_version: (standing) => standing.scoreVersion,
       },
     },
     mean != null && createPlotColumn(standings, measure, mean),

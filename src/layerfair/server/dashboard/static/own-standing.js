@@ -7,6 +7,7 @@ import { DIRECTION_LABELS, listStandings } from "./standings.js";
 
 const STATE_SENTENCES = {
   absent: "You did not evaluate this version.",
+  refused: "Your latest upload was refused, and you did not evaluate this version.",
   failed: "Your evaluation of this version failed with a NaN or infinite loss.",
   no_rows: "You had no rows to evaluate this version on.",
 };
@@ -27,7 +28,7 @@ function describeValue(own, measure, report) {
   const value = createElement("strong", {}, measure.formatValue(measuredValue));
   if (own.value === null) {
     const age = own.scoreAge > 0 ? `, ${formatCount(own.scoreAge, "round")} earlier` : "";
-    return [`Your ${name} was `, value, ` on version ${own.last_known_version}${age}.`];
+    return [`Your ${name} was `, value, ` on version ${own.scoreVersion}${age}.`];
   }
   const mean = measure.getGroups(report)?.all_members.mean;
   return [

@@ -23,6 +23,7 @@ import {
   selectPublishedMeasure,
 } from "./measures.js";
 import { renderOwnStanding } from "./own-standing.js";
+import { countRoundsBetween } from "./round-numbers.js";
 import {
   createMemberName,
   createStateBadges,
@@ -68,12 +69,14 @@ function createStatisticTile(report, measure, [label, color, field]) {
 }
 
 function createFairnessTile({ headline, fairness_score: score, fairness_metric: metric }) {
-  const [value, evaluatedValue] = [headline?.fairness_score, score].map((one) =>
+  const [value, evaluatedValue] = [headline?.fairness_score ?? score, score].map((one) =>
     formatFixed(one, 4),
   );
   const isSameScore = !headline || (value === evaluatedValue && metric === headline.metric);
   return createTile("Fairness score", value, [
-    `Jain's index of ${describeMetric(headline?.metric ?? "accuracy")}`,
+    score === 0 && !metric
+      ? "No evaluation succeeded"
+      : `Jain's index of ${describeMetric(headline?.metric ?? metric ?? "accuracy")}`,
     !isSameScore &&
       metric &&
       `; ${evaluatedValue} of the evaluated members' ${describeMetric(metric)}`,
@@ -98,6 +101,20 @@ function renderTiles(report, measure) {
   );
 }
 
+/** An anonymous report lists no other member, so only its headline has the count and the age. */
+function summarizeLastKnownScores(reports, measure) {
+  const { report, skippedRanges } = reports;
+  if (report.visibility === "anonymous") {
+    const known = report.headline?.last_known;
+    const age = known && countRoundsBetween(known.oldest_version, report.version, skippedRanges);
+    return { count: known?.member_count ?? 0, age };
+  }
+  const ages = listStandings(reports, measure)
+    .filter((one) => one.scoreAge > 0 && !one.countsAsZero)
+    .map((one) => one.scoreAge);
+  return { count: ages.length, age: Math.max(...ages) };
+}
+
 /** Says where the figures are not every member's current score in the primary metric. */
 function renderScoreNotice(reports, measure) {
   const { report } = reports;
@@ -105,10 +122,7 @@ function renderScoreNotice(reports, measure) {
   const isPrimary = report.primary_metric !== null && isHeadlineMeasure(measure, report);
   const fallbackCount = countAccuracyFallbacks(report, measure);
   const omittedCount = countMembers(report.scores.accuracy) - countMembers(report.headline);
-  const standings = report.visibility === "named" ? listStandings(reports, measure) : [];
-  const ages = standings
-    .filter((one) => one.scoreAge > 0 && !one.countsAsZero)
-    .map((one) => one.scoreAge);
+  const lastKnown = summarizeLastKnownScores(reports, measure);
   const sentences = [
     fallbackCount > 0 &&
       `These figures use the accuracy of ${formatCount(fallbackCount, "member")} ` +
@@ -120,9 +134,9 @@ function renderScoreNotice(reports, measure) {
       omittedCount > 0 &&
       `These figures omit ${formatCount(omittedCount, "member")} with no ` +
         `${describeMetric(measure.name)}, which needs rows of two classes.`,
-    ages.length > 0 &&
-      `The figures include ${formatCount(ages.length, "last known score")}, ` +
-        `up to ${formatCount(Math.max(...ages), "round")} old.`,
+    lastKnown.count > 0 &&
+      `The figures include ${formatCount(lastKnown.count, "last known score")}, ` +
+        `up to ${formatCount(lastKnown.age, "round")} old.`,
   ].filter(Boolean);
   getElement("score-notice").hidden = sentences.length === 0;
   getElement("score-notice").textContent = sentences.join(" ");
@@ -177,7 +191,7 @@ function renderDistribution(standings, measure, own) {
   const isAbsent = ({ value, countsAsZero }) => value === null && !countsAsZero;
   const groups = [
     { label: "Evaluated", color: "blue", values: listValues(({ value }) => value !== null) },
-    { label: "Absent, last known", color: "gray", values: listValues(isAbsent) },
+    { label: "Last known", color: "gray", values: listValues(isAbsent) },
     { label: "Failed, counted as 0", color: "red", values: listValues((one) => one.countsAsZero) },
   ];
   const value = own?.knownValue;

@@ -12,7 +12,7 @@ import { createElement, getElement, updateChildren } from "./dom.js";
 import { MISSING, capitalizeText, formatCount, formatNumber, formatTime } from "./format.js";
 import { LOSS_MEASURE, countAccuracyFallbacks, listMeasures, selectMeasure } from "./measures.js";
 import { OUTCOMES } from "./release-card.js";
-import { formatRankedValue } from "./standings.js";
+import { describeLastKnownScores, formatRankedValue } from "./standings.js";
 
 const ORIGIN_BADGES = {
   comparison: ["Automatic", "green"],
@@ -67,6 +67,7 @@ function renderComparison(candidate, isMember) {
     `${formatCount(candidate.evaluation_count, "member")} evaluated it`,
     releaseNumber !== null && ` and release ${releaseNumber} on the same rows`,
     `, and ${formatNumber(candidate.missing_count)} did not.`,
+    createLastKnownNote(candidate),
   );
   getElement("missing-members").hidden = candidate.visibility !== "named" || !missingIds.length;
   updateChildren(getElement("missing-member-names"), listNames(missingIds));
@@ -96,6 +97,11 @@ function describeCoverage(entry, measure, figures) {
     `The figures cover ${formatCount(figures.member_count, "member")} with a known score` +
     (fallbackCount ? `, and use the accuracy of ${fallbackCount} without a confusion matrix.` : ".")
   );
+}
+
+function createLastKnownNote({ headline }) {
+  const description = describeLastKnownScores(headline);
+  return description && ` The figures include ${description}.`;
 }
 
 /** `describeEntry` returns the time of a release or candidate, and its badge. */
@@ -128,7 +134,8 @@ function renderList(noun, entries, isMember, describeEntry) {
       createElement("td", { class: "muted", title: entry.digest }, `${entry.digest.slice(0, 12)}…`),
     ];
     const reason = [badge, capitalizeText(entry.reason)];
-    const details = [reason, describeCoverage(entry, measure, figures)].filter(Boolean);
+    const notes = [describeCoverage(entry, measure, figures), createLastKnownNote(entry)];
+    const details = [reason, ...notes].filter(Boolean);
     return [createRow(cells), createDetailRow(details, headers.length)];
   });
   updateChildren(getElement(`${noun}-columns`), headers);

@@ -110,7 +110,10 @@ function renderStages(report) {
 
 /** Names the metric if it is not that of `report`, so that the column never mixes two silently. */
 function formatWorstDecile({ headline }, report) {
-  const text = formatPercent(headline?.all_members.worst_decile);
+  const known = headline?.last_known;
+  const text =
+    formatPercent(headline?.all_members.worst_decile) +
+    (known ? ` (scores since version ${known.oldest_version})` : "");
   const isOther = headline && headline.metric !== report.headline?.metric;
   return isOther ? `${describeMetric(headline.metric)} ${text}` : text;
 }

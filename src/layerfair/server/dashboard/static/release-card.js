@@ -5,6 +5,7 @@ import { createElement, getElement, updateChildren } from "./dom.js";
 import { capitalizeText, formatAge, formatCount, formatPercent, formatScore } from "./format.js";
 import { SCORE_LABELS, describeMetric } from "./measures.js";
 import { isInRanges } from "./round-numbers.js";
+import { describeLastKnownScores } from "./standings.js";
 
 export const OUTCOMES = {
   won: { label: "Won", verb: "won", color: "green" },
@@ -31,11 +32,14 @@ function describeOwnResult(result, metric) {
   return ["Your scores on it: ", values, ", from your latest evaluation of it."];
 }
 
-function describeHeadline({ metric, all_members: figures }) {
+function describeHeadline(headline) {
+  const { metric, all_members: figures } = headline;
+  const lastKnown = describeLastKnownScores(headline);
   return (
     `${capitalizeText(describeMetric(metric))} of the ${formatCount(figures.member_count, "member")} ` +
     `with a known score: worst 10% ${formatPercent(figures.worst_decile)}, ` +
-    `mean ${formatPercent(figures.mean)}. `
+    `mean ${formatPercent(figures.mean)}. ` +
+    (lastKnown ? `These figures include ${lastKnown}. ` : "")
   );
 }
 

@@ -51,6 +51,9 @@ export function listStandings({ report, baseline, skippedRanges }, measure) {
     const value = ownMeasure.getValue(member);
     const earlierValue = ownMeasure.getValue(earlierMembers.get(memberId) ?? {});
     const lastKnownValue = ownMeasure.getLastKnownValue(member);
+    const scoreVersion =
+      new Map(Object.entries(member.last_known_versions ?? {})).get(ownMeasure.name) ??
+      member.last_known_version;
     // As in the report's `all_members`.
     const countsAsZero = hasFailed(member) && measure.isFraction && hasStatistics;
     const lastVersion = member.state
@@ -59,7 +62,7 @@ export function listStandings({ report, baseline, skippedRanges }, measure) {
     return {
       ...member,
       memberId,
-      state: member.state ?? "absent",
+      state: member.state ?? (member.refusal_code ? "refused" : "absent"),
       value,
       lastKnownValue,
       knownValue: countsAsZero ? 0 : (value ?? lastKnownValue),
@@ -68,8 +71,8 @@ export function listStandings({ report, baseline, skippedRanges }, measure) {
       usesAccuracy: ownMeasure !== measure,
       lacksHeadlineScore: ownMeasure === measure && lacksHeadlineScore(measure, member, report),
       absentRoundCount: getAge(lastVersion),
-      scoreAge:
-        value === null && lastKnownValue !== null ? getAge(member.last_known_version) : null,
+      scoreVersion,
+      scoreAge: value === null && lastKnownValue !== null ? getAge(scoreVersion) : null,
       isBehind: behindIds.has(memberId),
       isOutlier: outlierIds.has(memberId),
       hasUpdate: directions.has(memberId),
@@ -106,6 +109,14 @@ export function formatRankedValue(member, measure, summary) {
     : formatKnownValue(member, measure);
 }
 
+/** Says how many of the headline's scores are of earlier versions. Returns null if none is. */
+export function describeLastKnownScores(headline) {
+  if (!headline?.last_known) return null;
+  const { member_count: count, oldest_version: version } = headline.last_known;
+  const scores = formatCount(count, "last known score");
+  return `${scores} of earlier weights, the oldest of version ${version}`;
+}
+
 export function createMemberName({ memberId }) {
   return memberId === null
     ? createElement("span", { class: "member-name muted" }, "Another member")
@@ -120,6 +131,7 @@ export function listStates(standing) {
       : `Absent ${formatCount(standing.absentRoundCount, "round")}`;
   return [
     standing.state === "absent" && [absence, "gray"],
+    standing.state === "refused" && [`Upload refused: ${standing.refusal_code}`, "red"],
     hasFailed(standing) && [
       standing.state === "failed" ? "Evaluation failed" : "Last evaluation failed",
       "red",

@@ -1,0 +1,9 @@
+# Figures included old scores without their age
+
+- **Symptom:** Only the named overview said that its figures had last known scores. The CSV lacked an absent member's AUC. The AUC of a member
+  whose later rows had one class was dated by its latest accuracy, so a score of version 1 showed as one of version 3.
+- **Cause:** Summaries had no age, and a member's merged scores had one version.
+- **Fix:** Merged scores keep the version of the balanced accuracy and of each named score. The headline has `last_known`, which every form shows.
+  An older ranking score also keeps its row count: with a later evaluation's, its interval was too narrow, and its member wrongly behind.
+- **Limit:** Recall and precision still have the version of the accuracy, as do scores that were merged before release 0.5.
+- **Test:** `tests/dashboard/test_dashboard_score_ages.py`
