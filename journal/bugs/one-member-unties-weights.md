@@ -11,11 +11,12 @@
 - **Cost:** Admission reads tied tensors once more, unless the upload aliases them. A model that an earlier release
   imported has no list, until it is replaced by a file from `save_initial_model`.
 - **Models from before 0.4.0:** Those releases put declared ties and equal copies in one layer alike. Copies differ after their first training, so
-  tensors of different modules that share a layer and are still equal in the latest version count as tied (`tensors/assumed_ties.py`). Each HTTP worker
-  reads them once, at its first upload, and `FairAggregator.load` does the same. No stored schema of a deployment changes, and no round pauses. New schemas
-  with such a layer list their ties even if there are none, and skip this.
-- **Still open:** Equal copies in one layer that were never trained before the upgrade cannot be told from a tie. Their updates are refused, with an
-  error that names the replacement of the model.
+  tensors of different modules that share a layer count as tied once they are equal, and differ from the oldest retained version (`tensors/assumed_ties.py`).
+  Each HTTP worker compares them at its first upload, and again for each version while some are equal and unchanged. `FairAggregator.load` does the same.
+  No stored schema of a deployment changes, and no round pauses. New schemas with such a layer list their ties even if there are none, and skip this.
+- **First attempt:** Equality in the latest version was enough. That refused every update of equal copies that had not been trained yet, which 0.4.0 accepted.
+- **Not solvable:** An untrained tie and untrained copies are the same bytes, so any rule either refuses the copies' honest updates or accepts one that separates the tie.
+  This accepts it, as 0.4.0 did. The same holds for a tie that no retained version has changed.
 - **Rejected:** Pausing every deployment with such a schema would stop those whose ties are intact. Rejecting the minority of each round's updates would
   let a member that is alone in a round untie the weights.
 - **Test:** `tests/tensors/test_tied_tensors.py` and `tests/upgrade/test_released_schemas.py`.

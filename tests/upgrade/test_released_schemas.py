@@ -59,13 +59,16 @@ def create_cluster(tmp_path, run_release):
 
 @pytest.fixture
 def load_aggregator(tmp_path, run_release):
-    program = f"""
-import sys, layerfair, safetensors.numpy
+    def save_and_load(weights, tied_names=(TIED_NAMES,), round_count=0):
+        program = f"""
+import sys, layerfair, numpy, safetensors.numpy
 weights = safetensors.numpy.load_file(sys.argv[1])
-layerfair.FairAggregator(weights, tied_names={[TIED_NAMES]}).save(sys.argv[1])
+aggregator = layerfair.FairAggregator(weights, tied_names={tied_names})
+delta = {{name: numpy.ones(array.shape, "float32") for name, array in weights.items()}}
+for _ in range({round_count}):
+    aggregator.aggregate([layerfair.MemberUpdate("m0", delta, 0.5, 100)])
+aggregator.save(sys.argv[1])
 """
-
-    def save_and_load(weights):
         write_model(weights, path := tmp_path / "weights")
         run_release("-c", program, path)
         return FairAggregator.load(path)
@@ -118,10 +121,47 @@ def test_splitting_buffers_keeps_the_layout_of_stored_updates(create_cluster):
 UNTIED_DELTA = DELTA | {"b.weight": 2 * DELTA["b.weight"]}
 
 
-def test_one_member_cannot_untie_weights(load_aggregator):
-    weights = aggregate_deltas(load_aggregator(WEIGHTS), UNTIED_DELTA)
+@pytest.mark.parametrize("is_reloaded", [False, True])
+def test_one_member_cannot_untie_trained_weights(load_aggregator, tmp_path, is_reloaded):
+    trained = aggregate_deltas(aggregator := load_aggregator(WEIGHTS), DELTA)
+    if is_reloaded:
+        aggregator.save(tmp_path / "saved")
+        aggregator = FairAggregator.load(tmp_path / "saved")
+    weights = aggregate_deltas(aggregator, UNTIED_DELTA)
     np.testing.assert_array_equal(*map(weights.get, TIED_NAMES))
-    assert (weights["a.weight"] != MATRIX).all()
+    assert (weights["a.weight"] != trained["a.weight"]).all()
+
+
+def test_one_member_cannot_untie_weights_that_were_trained_before_the_upgrade(load_aggregator):
+    weights = aggregate_deltas(load_aggregator(WEIGHTS, round_count=1), UNTIED_DELTA)
+    np.testing.assert_array_equal(*map(weights.get, TIED_NAMES))
+
+
+UNTRAINED_DELTA = DELTA | dict.fromkeys(TIED_NAMES, np.zeros_like(MATRIX))
+
+
+@pytest.mark.parametrize("round_count", [0, 1])
+def test_equal_copies_that_were_never_trained_can_separate(load_aggregator, round_count):
+    aggregator = load_aggregator(WEIGHTS, tied_names=None)
+    for _ in range(round_count):
+        aggregate_deltas(aggregator, UNTRAINED_DELTA, UNTRAINED_DELTA)
+    result = aggregator.aggregate([MemberUpdate("m", UNTIED_DELTA, 0.5, 100)])
+    assert not result.rejections
+    assert (result.weights["a.weight"] != result.weights["b.weight"]).all()
+
+
+def train_round(cluster, client, delta):
+    run_command(cluster.admin_kit, "cluster", "set", "min_updates=1", "round_seconds=0.1")
+    client.submit_delta(base := client.fetch_model(), delta, EVALUATION)
+    client.submit_evaluation(model := client.fetch_model(base.version, timeout=60), EVALUATION)
+    return model
+
+
+def test_untrained_copies_of_a_deployment_can_separate(create_cluster):
+    with create_cluster(WEIGHTS) as cluster, Client(cluster.member_kits["member-001"]) as client:
+        train_round(cluster, client, UNTRAINED_DELTA)
+        weights = train_round(cluster, client, UNTIED_DELTA).weights
+        assert (weights["a.weight"] != weights["b.weight"]).all()
 
 
 def test_tensors_of_one_layer_that_already_differ_train_separately(load_aggregator):
@@ -131,12 +171,17 @@ def test_tensors_of_one_layer_that_already_differ_train_separately(load_aggregat
 
 def test_one_member_cannot_untie_the_weights_of_a_deployment(create_cluster, tmp_path):
     with create_cluster(WEIGHTS) as cluster, Client(cluster.member_kits["member-001"]) as client:
-        with pytest.raises(InvalidUpdateError, match=r"are tied.*separate copies.*replace"):
-            client.submit_delta(client.fetch_model(), UNTIED_DELTA, EVALUATION)
+        model = train_round(cluster, client, DELTA)
+        run_command(cluster.admin_kit, "cluster", "pause")
+        for _ in range(2):
+            with pytest.raises(InvalidUpdateError, match=r"are tied.*separate copies.*replace"):
+                client.submit_delta(model, UNTIED_DELTA, EVALUATION)
+            cluster.servers[0].kill()
+            cluster.start()
         assert client.submit_delta(client.fetch_model(), DELTA, EVALUATION).state == "pending"
         write_model(WEIGHTS, path := tmp_path / "copies.safetensors", {TIED_METADATA_KEY: "[]"})
         run_command(cluster.admin_kit, "model", "replace", path)
-        model = client.fetch_model(after_version=0, timeout=60)
+        model = client.fetch_model(after_version=1, timeout=60)
         assert client.submit_delta(model, UNTIED_DELTA, EVALUATION).state == "pending"
 
 

@@ -57,7 +57,7 @@ from layerfair.protocol.primary_metric import (
 )
 from layerfair.protocol.stand_in import StandInReport
 from layerfair.tensors import Weights, apply_step, build_schema
-from layerfair.tensors.assumed_ties import assume_ties
+from layerfair.tensors.assumed_ties import TieDetector
 from layerfair.tensors.deltas import check_delta_values, check_tied_changes
 from layerfair.tensors.dither import compute_dither
 from layerfair.tensors.schema_migration import split_buffer_layers
@@ -154,6 +154,7 @@ class FairAggregator:
         initial_version = validate_count("initial_version", initial_version, 0)
         self.state = AggregatorState.create(initial_version)
         self._versions = {initial_version: copy_weights(initial_weights)}
+        self._tie_detector: TieDetector | None = None
         self._copy_updates = copy_updates
         # Each member's stored update, and the previous direction under the key None.
         self._stored_rows: dict[str | None, RowData] = {}
@@ -319,10 +320,11 @@ class FairAggregator:
             pinned_versions=header.pinned_versions,
             thread_count=thread_count,
         )
-        read_tensor = versions[header.state.version].__getitem__
-        aggregator.schema = assume_ties(split_buffer_layers(header.schema), read_tensor)
+        read_baseline = versions[min(versions)].__getitem__
+        aggregator._tie_detector = TieDetector(split_buffer_layers(header.schema), read_baseline)
         aggregator.state = header.state
         aggregator._versions = versions
+        aggregator._detect_ties()
         record = header.releases or aggregator.releases.record
         aggregator.releases = ReleaseTracker(aggregator.schema, record, arrays, names)
         keys = [*header.state.stored_member_ids, *[None] * header.state.history.has_direction]
@@ -384,6 +386,7 @@ class FairAggregator:
             or version in (self.state.guard.last_good_version, *self._pinned_versions)
         }
         self._versions[self.version] = weights
+        self._detect_ties()
         if (version := inputs.restore_version) is not None:
             self.releases.apply_rollback(version, weights, self.state.lineage.is_discarded(version))
         revoked_ids = set(inputs.removed_member_ids).difference(inputs.dropped_member_ids)
@@ -407,6 +410,11 @@ class FairAggregator:
             restore_reason=plan.restore_reason,
             stand_in=outcome.stand_in,
         )
+
+    def _detect_ties(self) -> None:
+        if self._tie_detector:
+            self._tie_detector.compare_version(self._versions[self.version].__getitem__)
+            self.schema = self._tie_detector.schema
 
     def _store_history(
         self,

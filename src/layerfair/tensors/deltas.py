@@ -20,9 +20,9 @@ from layerfair.tensors.schema import (
 )
 
 _ASSUMED_TIE_HINT = (
-    ". They count as tied because they are equal, and the model declares no ties. If they are "
-    "separate copies, the operator must replace the model with one that declares its ties, as "
-    "layerfair.torch.save_initial_model and tied_names do"
+    ". They count as tied because training has kept them equal, and the model declares no ties. If "
+    "they are separate copies, the operator must replace the model with one that declares its "
+    "ties, as layerfair.torch.save_initial_model and tied_names do"
 )
 
 

@@ -107,7 +107,7 @@ def build_schema(
         # A symmetric matrix may be tied to its transpose.
         if not find_tie_conflict(schema, weights, group) and not _is_symmetric(weights[group[0]])
     ]
-    # An empty list prevents `assume_ties` from tying equal copies.
+    # An empty list prevents `TieDetector` from tying equal copies.
     is_listed = groups or list_possible_ties(schema)
     metadata = {TIED_METADATA_KEY: json.dumps(groups)} if is_listed else {}
     return replace(schema, header_metadata=metadata)
@@ -233,14 +233,17 @@ def find_shared_arrays(weights: Mapping[str, NDArray[Any]]) -> list[list[str]]:
     return [names for names in names_by_layout.values() if len(names) > 1]
 
 
+def compute_tensor_digest(array: NDArray[Any]) -> bytes:
+    return xxhash.xxh3_128_digest(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
+
+
 def find_equal_names(weights: Mapping[str, NDArray[Any]]) -> list[list[str]]:
     """Return the groups of bit-identical tensors, except constants such as zero biases."""
     names_by_content = defaultdict(list)
     for name, array in weights.items():
         values = np.ascontiguousarray(array).reshape(-1)
         if values.size and (values != values[0]).any():
-            digest = xxhash.xxh3_128_digest(values.view(np.uint8).data)
-            names_by_content[array.dtype, array.shape, digest].append(name)
+            names_by_content[array.dtype, array.shape, compute_tensor_digest(values)].append(name)
     return [names for names in names_by_content.values() if len(names) > 1]
 
 

@@ -41,7 +41,7 @@ CODE_BY_DTYPE = {dtype: code for code, dtype in DTYPE_BY_CODE.items()}
 FLOAT_CODES = frozenset({"F64", "F32", "BF16", "F16"})
 # Safetensors metadata: a JSON list of groups of tensor names.
 TIED_METADATA_KEY = "layerfair.tied"
-# Marks groups that `assume_ties` derived from the weights.
+# Marks groups that `TieDetector` derived from the weights.
 ASSUMED_TIES_KEY = "layerfair.assumed_ties"
 
 
