@@ -3,7 +3,12 @@
 import numpy as np
 import pytest
 
-from layerfair.tensors.model_file import import_model, map_weights, write_model
+from layerfair.tensors.model_file import (
+    import_model,
+    map_weights,
+    save_transformers_copy,
+    write_model,
+)
 
 WEIGHTS = {f"{index}.weight": index + np.arange(4, dtype=np.float32) for index in range(3)}
 
@@ -24,3 +29,12 @@ def test_a_published_file_with_metadata_names_its_format(tmp_path, metadata, opt
     assert map_weights(tmp_path / "published")[1].metadata.get("format") == "pt"
     import_model(tmp_path / "published", tmp_path / "again")
     assert (tmp_path / "again").read_bytes() == (tmp_path / "published").read_bytes()
+
+
+@pytest.mark.parametrize("metadata", [None, {"format": "pt", "layerfair.frozen": "[]"}])
+def test_an_export_that_transformers_accepts_removes_an_earlier_copy(tmp_path, metadata):
+    write_model(WEIGHTS, path := tmp_path / "export", {"layerfair.frozen": '["0.weight"]'})
+    assert map_weights(save_transformers_copy(path))[1].metadata["format"] == "pt"
+    write_model(WEIGHTS, path, metadata)
+    assert save_transformers_copy(path) is None
+    assert list(tmp_path.iterdir()) == [path]

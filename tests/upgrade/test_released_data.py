@@ -36,6 +36,7 @@ from layerfair.cluster.provisioning import Deployment
 from layerfair.config import load_server_config
 from layerfair.protocol.kit import derive_directory_name
 from layerfair.tensors import ModelSchema
+from layerfair.tensors.model_file import map_weights
 
 
 @pytest.mark.parametrize("server_count", [1, 3])
@@ -88,6 +89,11 @@ def test_export_of_a_released_deployment_keeps_its_schema_and_digest(tmp_path):
     schema = decode_json(ModelSchema, config.schema_path.read_bytes())
     assert schema.layers[schema.tensor_by_name["input.scale"].layer_index].is_buffer
     assert schema.tensor_by_name["input.projection"].is_frozen
+    weights, header = map_weights(path)
+    copied_weights, copied_header = map_weights(tmp_path / "exported.transformers.safetensors")
+    assert "format" not in header.metadata
+    assert copied_header.metadata == header.metadata | {"format": "pt"}
+    np.testing.assert_equal(copied_weights, weights)
 
     path.write_bytes(path.read_bytes()[:-2] + bytes(2))
     error = run_command(None, *command, tmp_path / "other", expected_code=1)

@@ -111,7 +111,7 @@ def export_model(
 ) -> None:
     """Save a version or the release as a safetensors file, verified against its digest."""
     from layerfair.admin.downloads import download_file
-    from layerfair.tensors.model_file import save_missing_metadata
+    from layerfair.tensors.model_file import save_missing_metadata, save_transformers_copy
 
     if is_best and version is not None:
         raise ConfigurationError(f"--best and the version {version} exclude each other")
@@ -147,6 +147,11 @@ def export_model(
     typer.echo(f"Wrote {kind} {number} to {path} ({format_size(size)}, SHA-256 {digest}).")
     if schema_path := save_missing_metadata(path, digest, metadata, metadata != latest_metadata):
         typer.echo(f"Keep {schema_path} beside it: it has the model's layers and buffers.")
+    if copy_path := save_transformers_copy(path):
+        typer.echo(
+            "Transformers 4 refuses this version's header, which has no `format` entry. "
+            f"{copy_path} has the same tensors, with that entry."
+        )
 
 
 @app.command("release")

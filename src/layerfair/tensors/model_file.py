@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair._support.files import stage_file
 from layerfair.errors import InvalidModelError
 from layerfair.tensors.grouping import build_schema, find_tie_conflict, list_tied_groups
 from layerfair.tensors.header import (
@@ -117,6 +118,21 @@ def save_missing_metadata(
             return write_schema_file(model_path, digest, metadata)
     get_schema_path(model_path).unlink(missing_ok=True)
     return None
+
+
+def save_transformers_copy(model_path: Path) -> Path | None:
+    """Write and return a copy with FORMAT_METADATA, if Transformers 4 would refuse the model file.
+
+    The file itself cannot get that entry, because a version's digest covers its header.
+    """
+    weights, header = map_weights(model_path)
+    path = model_path.with_name(f"{model_path.name}.transformers.safetensors")
+    if not header.metadata or FORMAT_METADATA.keys() <= header.metadata.keys():
+        path.unlink(missing_ok=True)
+        return None
+    with stage_file(path) as temporary_path:
+        write_model(weights, temporary_path, header.metadata | FORMAT_METADATA)
+    return path
 
 
 def _implies_schema(weights: Weights, metadata: Mapping[str, str], schema: ModelSchema) -> bool:
