@@ -212,6 +212,26 @@ def test_single_server_refuses_a_database_that_has_lost_commits(tmp_path):
         wait_until_sealed(member)
 
 
+def test_single_server_refuses_an_old_database_without_its_revision_file(tmp_path):
+    with start_cluster(tmp_path / "cluster", round_seconds=0.05, evaluation_timeout=0) as cluster:
+        member, (server,) = connect_members(cluster)[0], cluster.servers
+        server.stop()
+        shutil.copytree(server.config.metadata_directory, tmp_path / "snapshot")
+        cluster.start()
+        member.complete_round()
+        server.stop()
+        shutil.rmtree(server.config.metadata_directory)
+        shutil.copytree(tmp_path / "snapshot", server.config.metadata_directory)
+        get_revision_path(get_sqlite_path(server.config)).unlink()
+        server.start()
+        wait_until(lambda: not server.is_running() or server.is_ready(), 60)
+        assert not server.is_running()
+        assert "metadata-revision-v1.json is missing" in server.log_path.read_text()
+        assert "It is unchanged" not in accept_rollback(server)
+        server.start()
+        wait_until_sealed(member)
+
+
 def wait_until_sealed(api):
     def is_sealed():
         with suppress(OSError):

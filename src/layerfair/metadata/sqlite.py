@@ -14,7 +14,12 @@ from layerfair.metadata.batching import Batcher
 from layerfair.metadata.changes import Change, ChangeNotifier
 from layerfair.metadata.checksums import verify_entry
 from layerfair.metadata.commit_signal import CommitSignal
-from layerfair.metadata.revision_file import get_revision_path, read_saved_revision, save_revision
+from layerfair.metadata.revision_file import (
+    create_revision_file,
+    get_revision_path,
+    read_saved_revision,
+    save_revision,
+)
 from layerfair.metadata.store import (
     RECHECK_SECONDS,
     Entry,
@@ -26,6 +31,7 @@ from layerfair.metadata.store import (
 )
 
 FORMAT_VERSION = 5
+_FIRST_FORMAT_WITH_DURABLE_REVISION_FILE = 5
 MIN_CHANGE_INTERVAL_SECONDS = 0.02
 MAX_BATCH_SIZE = 256
 
@@ -37,6 +43,10 @@ PRAGMA user_version = {FORMAT_VERSION};
 PRAGMA journal_mode = WAL;
 """
 _IN_RANGE = "FROM entries WHERE key >= ? AND key < ?"
+_ROLLBACK_ADVICE = (
+    "Restore a backup or, to take one from this database without the lost writes, run: "
+    "layerfair server DIRECTORY --accept-rollback"
+)
 
 Result = TypeVar("Result")
 
@@ -47,15 +57,30 @@ def create_database(path: Path) -> None:
     temporary_path.unlink(missing_ok=True)
     with closing(sqlite3.connect(temporary_path)) as connection:
         connection.executescript(_SCHEMA)
-    get_revision_path(path).unlink(missing_ok=True)
+    create_revision_file(path, 0)
     temporary_path.rename(path)
 
 
+def _has_lost_revision_file(path: Path, connection: sqlite3.Connection) -> bool:
+    (format_version,) = connection.execute("PRAGMA user_version").fetchone()
+    is_required = _FIRST_FORMAT_WITH_DURABLE_REVISION_FILE <= format_version <= FORMAT_VERSION
+    return is_required and read_saved_revision(path) is None
+
+
 def upgrade_database(path: Path) -> None:
-    """Raise the format version, so that earlier releases refuse the file. The tables stay."""
+    """Raise the format version, so that earlier releases refuse the file. The tables stay.
+
+    A server calls this before it opens a store. It raises if the revision file has been lost.
+    """
     try:
         with closing(sqlite3.connect(path)) as connection:
+            if _has_lost_revision_file(path, connection):
+                raise ConfigurationError(
+                    f"{get_revision_path(path)} is missing or damaged, so {path} may be an old "
+                    f"copy, which would use version numbers again. {_ROLLBACK_ADVICE}"
+                )
             if 1 <= connection.execute("PRAGMA user_version").fetchone()[0] < FORMAT_VERSION:
+                create_revision_file(path, read_saved_revision(path) or 0)
                 connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
     except sqlite3.DatabaseError as error:
         raise UnavailableError(f"metadata database {path}: {error}") from error
@@ -64,13 +89,12 @@ def upgrade_database(path: Path) -> None:
 def _check_for_lost_commits(path: Path, connection: sqlite3.Connection) -> None:
     saved_revision = read_saved_revision(path)  # First, since another process may be committing.
     (revision,) = connection.execute("SELECT latest FROM revisions").fetchone()
-    if revision < saved_revision:
+    if revision < (saved_revision or 0):
         connection.close()
         raise ConfigurationError(
             f"{path} is at revision {revision}, and had committed revision {saved_revision}: its "
-            "write-ahead log was damaged or deleted, or the file is an old copy. Restore a backup "
-            "or, to take one from this database without the lost writes, run: "
-            "layerfair server DIRECTORY --accept-rollback"
+            "write-ahead log was damaged or deleted, or the file is an old copy. "
+            + _ROLLBACK_ADVICE
         )
 
 
@@ -81,14 +105,15 @@ def accept_lost_commits(path: Path, transaction: Transaction) -> bool:
             sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)
         ) as connection:
             (revision,) = connection.execute("SELECT latest FROM revisions").fetchone()
-            if revision >= read_saved_revision(path):
+            is_behind = revision < (read_saved_revision(path) or 0)
+            if not (is_behind or _has_lost_revision_file(path, connection)):
                 return False
             connection.execute("PRAGMA synchronous = FULL")
             with connection:
                 _apply_transaction(connection, transaction)
     except sqlite3.DatabaseError as error:
         raise ConfigurationError(f"cannot use {path}: {error}; restore a backup") from error
-    save_revision(path, revision)
+    create_revision_file(path, revision)
     return True
 
 
