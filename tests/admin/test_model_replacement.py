@@ -167,6 +167,36 @@ def test_replacement_is_applied_once_despite_a_crash(tmp_path, monkeypatch, new_
         assert check_round_moves_every_weight(client)["version"] == 2
 
 
+def test_backup_of_a_sealed_deployment_keeps_its_pending_replacement(tmp_path, new_model_path):
+    with start_cluster(tmp_path / "cluster", **SETTINGS | {"evaluation_timeout": 600}) as cluster:
+        administrator, member = RawApi(cluster.admin_kit), RawApi(cluster.member_kits["member-001"])
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "early")
+        member.put_update("first", member.fetch_model())
+        first = member.fetch_model(0)
+        response = administrator.request(
+            "PUT",
+            "/v1/admin/model?request_id=a",
+            new_model_path.read_bytes(),
+            {"Layerfair-Model-Options": "{}"},
+        )
+        assert response.json["new_version"] == 2
+        wait_until(lambda: member.get_json("/v1/status")["open_round"] == 3)
+        restore_cluster(cluster, tmp_path / "early", tmp_path / "unused", "--seal-running").close()
+        options = ("--sealed", cluster.directory, "--timeout=30")
+        run_command(None, "backup", "create", tmp_path / "final", *options)
+    with (
+        restore_cluster(cluster, tmp_path / "final", tmp_path / "new", server_count=1) as restored,
+        Client(restored.member_kits["member-001"], upload_dtype="float32") as client,
+    ):
+        model = client.fetch_model()
+        assert model.digest == first.digest
+        client.submit_evaluation(model, EVALUATION)
+        replaced = client.fetch_model(model.version, timeout=60)
+        np.testing.assert_equal(dict(replaced.weights), load_file(new_model_path))
+        assert check_round_moves_every_weight(client)["version"] == model.version + 2
+        assert client.get_receipt("first").state == "committed"
+
+
 def test_wiped_server_and_restored_backup_use_the_new_schema(tmp_path):
     # With these names, the schema is too large for a metadata value.
     weights = {f"block.{index:0500d}": np.full(8, index / 400, np.float32) for index in range(400)}

@@ -25,10 +25,12 @@ from layerfair.rounds.records import (
     OpenRound,
     Publication,
     Published,
+    Replacement,
     RetainedVersion,
     RoundRecord,
     Update,
     apply_overrides,
+    find_record,
     get_archive,
     get_record,
     list_records,
@@ -102,6 +104,13 @@ def renumber_rounds(
             replace(decode_json(RoundRecord, values[key]), inherited_scores=scores)
         )
     open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
+    if replacement := find_record(snapshot, keys.REPLACEMENT, Replacement):
+        shifted = replace(replacement, version=replacement.version + offset, requested_at=now)
+        values[keys.REPLACEMENT] = encode_json(shifted)
+        schema = values.pop(keys.build_key(keys.SCHEMAS, replacement.version))
+        values[keys.build_key(keys.SCHEMAS, shifted.version)] = schema
+        if open_round.schema_version == replacement.version:
+            open_round = replace(open_round, schema_version=shifted.version)
     values |= {
         keys.PUBLISHED: encode_json(restored),
         keys.OPEN_ROUND: encode_json(

@@ -33,8 +33,8 @@ def _find_fence_key(transaction: Transaction) -> str | None:
     """Return the key whose existence must fail `transaction`."""
     written_keys = [*transaction.puts, *transaction.deletes, *transaction.delete_prefixes]
     # Only upgraded servers can end the seal, and they need the migration, which changes no training
-    # state. A model replacement also writes the identity, but none is pending during a seal.
-    if keys.DEPLOYMENT in written_keys:
+    # state. A model replacement also writes the identity, but it publishes a version.
+    if keys.DEPLOYMENT in written_keys and keys.REPLACEMENT not in written_keys:
         return None
     if keys.MOVE in written_keys:  # Abandoning a move deletes `keys.SEAL`.
         return keys.FINAL_SEAL

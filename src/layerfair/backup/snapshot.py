@@ -41,8 +41,13 @@ EXCLUDED_PREFIXES = (
 )
 
 
+def _awaits_replacement(snapshot: Snapshot) -> bool:
+    """A permanently sealed deployment publishes nothing, so its backup includes the replacement."""
+    return bool(snapshot.get(keys.REPLACEMENT)) and not snapshot.get(keys.FINAL_SEAL)
+
+
 def _refuse_during_replacement(snapshot: Snapshot) -> None:
-    if snapshot.get(keys.REPLACEMENT):
+    if _awaits_replacement(snapshot):
         raise UnavailableError("the model is being replaced")
 
 
@@ -66,7 +71,7 @@ async def _audit_snapshot(
         _refuse_during_replacement(snapshot)
         return Change(Transaction(puts={hold_key: encode_hold(hold)}), {"backup_id": backup_id})
 
-    action = Action("backup.start", None, [keys.REPLACEMENT], plan_change)
+    action = Action("backup.start", None, [keys.REPLACEMENT, keys.FINAL_SEAL], plan_change)
     await apply_action(metadata, action, replace(origin, request_id=uuid.uuid4().hex))
 
 
@@ -90,7 +95,7 @@ async def start_backup(
     await _audit_snapshot(metadata, backup_id, hold, origin)
     hold_revision = await metadata.commit(Transaction(puts={hold_key: encode_hold(hold)}))
     snapshot = await metadata.read(Range("", is_prefix=True))
-    if snapshot.get(keys.REPLACEMENT):
+    if _awaits_replacement(snapshot):
         await end_backup(metadata, backup_id)
     _refuse_during_replacement(snapshot)
     revisions = get_revisions(snapshot, hold_key)

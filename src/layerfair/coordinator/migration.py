@@ -65,7 +65,10 @@ def _plan_migration(
     if stored:
         identity = replace(identity, schema_version=stored.schema_version)
     elif schemas := snapshot.list(keys.SCHEMAS):  # They come from a backup.
-        identity = replace(identity, schema_version=int(keys.parse_last_part(schemas[-1].key)))
+        published_version = get_record(snapshot, keys.PUBLISHED, Published).version
+        versions = (int(keys.parse_last_part(entry.key)) for entry in schemas)
+        schema_version = max(version for version in versions if version <= published_version)
+        identity = replace(identity, schema_version=schema_version)
     else:
         puts[keys.build_key(keys.SCHEMAS, 0)] = encode_json(term.schema)
     puts[keys.DEPLOYMENT] = encode_json(identity)
