@@ -3,7 +3,8 @@
 On separate machines, with the same workload options for `model` and `members`:
 
 1. `model` writes the initial model. Provision a new deployment from it, with min_updates equal to
-   --live, a short round_seconds and a long evaluation_timeout, and start each server with setsid.
+   --live, a short round_seconds and a long evaluation_timeout, start each server with setsid, and
+   run `layerfair cluster activate`.
 2. `monitor` runs on each server, and `members --shard I/N` on each load machine.
 3. `export` copies the reports and models. `verify` checks those, and `summarize` reads all files.
 

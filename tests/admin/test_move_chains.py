@@ -64,7 +64,10 @@ def test_move_is_refused_after_its_source_was_restored(
     finish_until(target, monkeypatch, "'activated'")
     cluster.close()
     restored = restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored")
-    stack.enter_context(restored)
+    stack.callback(restored.close)
+    restored.servers[0].start()
+    activate_cluster(Deployment(restored.directory), 120, seals_running=True)  # `target` runs.
+    restored.wait_until_ready()
     assert "can never finish" in finish_move(target, expected_code=1)
     arguments = ("--from", cluster.directory, "--directory", target.directory)
     arguments += (*list_server_options([target.servers[0].config.address.base_port]),)

@@ -1,9 +1,11 @@
 """No rehearsal or superseded server acknowledges an update, or accepts a revoked credential."""
 
+import errno
 import json
 from contextlib import ExitStack, closing
 from dataclasses import replace
 
+import pytest
 from support.backups import rehearse_restore, restore_cluster
 from support.cluster import (
     copy_deployment,
@@ -18,11 +20,13 @@ from support.raw_api import RawApi, connect_members
 from support.released import extract_release
 
 from layerfair._support.serialization import encode_json
+from layerfair.admin import restore
 from layerfair.backup.manifest import open_backup
 from layerfair.backup.seal_order import SealOrder
 from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.cluster.provisioning import Deployment
+from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import load_kit
 from layerfair.supervisor.activation import has_metadata
 from layerfair.tensors.model_file import write_model
@@ -74,6 +78,39 @@ def test_restore_seals_running_servers_and_takes_their_final_access_list(cluster
         run_command(None, *sealed_backup)
         assert open_backup(tmp_path / "final").manifest.published_version == model.version
         (tmp_path / "final").rename(tmp_path / f"final-{attempt_index}")
+
+
+def test_restore_that_fails_leaves_the_running_servers_unsealed(cluster, tmp_path, monkeypatch):
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    add_credential(cluster.admin_kit, "auditor", "auditor")
+    run_command(cluster.admin_kit, "backup", "create", saved := tmp_path / "backup")
+    plan = restore.RestorePlan(Deployment(cluster.directory), seals_running=True)
+    for name in ("copy_kits", "write_renumbered_backup", "link_successor"):
+        with monkeypatch.context() as context:
+            context.setattr(restore, name, fail_write)
+            with pytest.raises(ConfigurationError, match="No space left"):
+                restore.provision_restore(tmp_path / "new", open_backup(saved), plan)
+        assert get_status_code(cluster, cluster.admin_kit) == 200, name
+    (tmp_path / "new/credentials/other").mkdir(parents=True)
+    with pytest.raises(ConfigurationError, match="credentials already exists"):
+        restore.provision_restore(tmp_path / "new", open_backup(saved), plan)
+    assert connect_members(cluster)[0].complete_round().version == 1
+
+
+def test_restore_that_fails_after_the_seal_can_be_repeated(cluster, tmp_path, monkeypatch):
+    def fail_write(*arguments):
+        raise OSError(errno.EIO, "Input/output error")
+
+    run_command(cluster.admin_kit, "backup", "create", saved := tmp_path / "backup")
+    plan = restore.RestorePlan(Deployment(cluster.directory), seals_running=True)
+    monkeypatch.setattr(restore, "extend_record", fail_write)
+    with pytest.raises(ConfigurationError, match=r"already sealed.*Run this command again"):
+        restore.provision_restore(tmp_path / "new", open_backup(saved), plan)
+    arguments = (cluster, saved, tmp_path / "new", "--seal-running")
+    with restore_cluster(*arguments, server_count=1) as restored:
+        connect_members(restored)[0].complete_round()
 
 
 def test_lost_site_is_sealed_when_it_returns_even_after_a_move(tmp_path):
@@ -224,6 +261,8 @@ def test_activation_of_a_restore_is_refused_once_the_old_deployment_runs_again(c
         arguments = ("cluster", "activate", "--directory", restored.directory)
         error = run_command(None, *arguments, expected_code=1)
         assert f"{cluster.servers[0].url} still runs" in error
+        with pytest.raises(ConfigurationError, match="still runs"):
+            restored.wait_until_ready()
         cluster.servers[0].pause()
         try:
             assert "still runs" in run_command(None, *arguments, expected_code=1)

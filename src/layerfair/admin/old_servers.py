@@ -1,16 +1,16 @@
 """Find and seal the servers that a restore supersedes."""
 
 import asyncio
-from collections.abc import Collection, Container
+from collections.abc import Container
 from pathlib import Path
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair.admin.kit_record import read_record
-from layerfair.admin.probes import find_running_server
 from layerfair.admin.successor import list_old_urls
 from layerfair.admin_actions.audit import AuditEntry
 from layerfair.backup.manifest import Manifest
 from layerfair.backup.seal_order import SealOrder, SealResult, open_seal_session, send_seal_order
+from layerfair.cluster.probes import find_running_server
 from layerfair.cluster.provisioning import Deployment
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import Snapshot
@@ -36,22 +36,6 @@ def check_no_server_ready(urls: frozenset[str], ca_path: Path) -> None:
             f"{url} still runs. A restore seals that deployment permanently, and discards "
             "everything after the backup. To test the backup, run `layerfair backup rehearse`. To "
             "change the servers, run `layerfair move`. To restore anyway, pass --seal-running. "
-            "Nothing was changed"
-        )
-
-
-def check_superseded_servers_stopped(restored: Deployment, urls: Collection[str]) -> None:
-    """Raise if a server runs at one of `urls`, even one that is paused or lacks a majority."""
-    own_urls = {address.url for address in restored.list_addresses()}
-    ca_path = restored.authority_directory / "ca.pem"
-    # At a reused address, the restore's own empty server runs, but is not ready.
-    if url := find_running_server(sorted(set(urls) - own_urls), ca_path) or find_running_server(
-        sorted(own_urls.intersection(urls)), ca_path, is_readiness_required=True
-    ):
-        raise ConfigurationError(
-            f"{url} still runs. {restored.directory} is a restore, and activating it seals that "
-            "server's deployment permanently. To test the backup, run `layerfair backup rehearse` "
-            "instead. To replace that deployment, stop its servers, or pass --seal-running. "
             "Nothing was changed"
         )
 

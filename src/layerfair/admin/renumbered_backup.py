@@ -9,7 +9,13 @@ from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.admin_actions.audit import Change, Origin, add_audit_entry
 from layerfair.backup.access_list import AccessList, get_access_list
-from layerfair.backup.manifest import Backup, complete_backup, compute_file_digest, get_object_name
+from layerfair.backup.manifest import (
+    OBJECTS_NAME,
+    Backup,
+    complete_backup,
+    compute_file_digest,
+    get_object_name,
+)
 from layerfair.backup.renumbering import Renumbering, renumber_rounds
 from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
 from layerfair.backup.version_scores import collect_version_scores
@@ -72,6 +78,7 @@ def write_renumbered_backup(
     access_list: AccessList,
     added_values: Mapping[str, bytes],
 ) -> None:
+    """A second call replaces the first one's result, and keeps its copies of `backup`'s objects."""
     directory = staged.load_server_configs()[0].directory / RESTORE_DIRECTORY_NAME
     manifest, snapshot = backup.manifest, backup.manifest.build_snapshot()
     renumbering = _renumber_backup(backup, snapshot, first_version)
@@ -82,12 +89,16 @@ def write_renumbered_backup(
         **add_audit_entry(snapshot, "backup.restore", change, origin).puts,
         **added_values,
     }
+    copied_paths = {directory / get_object_name(reference) for reference in manifest.objects}
+    for path in set(directory.glob(f"{OBJECTS_NAME}/*")) - copied_paths:
+        path.unlink()
     digests = {}
     for reference, content in renumbering.new_objects.items():
         replace_file(directory / (name := get_object_name(reference)), content)
         digests[name] = compute_file_digest(directory / name)
     for name in map(get_object_name, manifest.objects):
-        link_file(backup.directory / name, directory / name)
+        if not (directory / name).exists():
+            link_file(backup.directory / name, directory / name)
         digests[name] = backup.digests[name]
     renumbered = replace(
         manifest,

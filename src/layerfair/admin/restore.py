@@ -1,9 +1,10 @@
 """Provision the deployment that supersedes a lost one, from a backup and the old authority."""
 
+import shutil
 import time
 import uuid
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from datetime import timedelta
 from pathlib import Path
@@ -44,11 +45,11 @@ from layerfair.cluster.activation_record import (
     write_activation_record,
 )
 from layerfair.cluster.locks import lock_directory
-from layerfair.cluster.provisioning import Deployment, stage_deployment
+from layerfair.cluster.provisioning import Deployment, stage_deployment, sync_deployment
 from layerfair.config import ServerAddress, list_revoked_serials
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.deployment_id import read_deployment_id
-from layerfair.errors import ConfigurationError
+from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.metadata import Snapshot
 from layerfair.protocol.kit import is_same_certificate, load_kit, write_kit
 from layerfair.rounds import keys
@@ -127,23 +128,45 @@ def _choose_first_version(backup: Backup, snapshot: Snapshot, plan: RestorePlan)
     return max(first_version, compute_min_first_version(snapshot))
 
 
-def _issue_order(
-    order: SealOrder, backup: Backup, plan: RestorePlan
+def _sign_order(order: SealOrder, source: Deployment) -> SealOrder:
+    authority = load_authority(source.authority_directory)
+    return replace(order, signature=sign_message(authority, order.encode_message()))
+
+
+def _send_order(order: SealOrder, backup: Backup, source: Deployment) -> dict[str, SealResult]:
+    revoked_serials = list_revoked_serials([*source.list_addresses(), *backup.manifest.servers])
+    return seal_reachable_servers(order, source.authority_directory / "ca.pem", revoked_serials)
+
+
+def _seal_old_servers(
+    order: SealOrder, backup: Backup, source: Deployment
 ) -> tuple[SealOrder, dict[str, SealResult]]:
-    """Sign `order`, and send it if `plan` says so. It ends above every version that answered."""
-    directory, results = plan.source.authority_directory, dict[str, SealResult]()
-    authority = load_authority(directory)
-    revoked_serials = list_revoked_serials(
-        [*plan.source.list_addresses(), *backup.manifest.servers]
-    )
+    """Sign and send `order`, until its `first_version` is above every version that answered."""
+    results = dict[str, SealResult]()
     while True:
-        order = replace(order, signature=sign_message(authority, order.encode_message()))
-        if plan.seals_running:
-            results |= seal_reachable_servers(order, directory / "ca.pem", revoked_serials)
+        results |= _send_order(order := _sign_order(order, source), backup, source)
         version = max((result.published_version for result in results.values()), default=0)
         if version + SKIPPED_VERSION_COUNT <= order.first_version:
             return order, results
         order = replace(order, first_version=version + SKIPPED_VERSION_COUNT)
+
+
+def _list_sealed_urls(results: Mapping[str, SealResult]) -> tuple[str, ...]:
+    return tuple(url for url, result in results.items() if result.access_list)
+
+
+@contextmanager
+def _explain_failure_after_seal(results: Mapping[str, SealResult]) -> Iterator[None]:
+    """The block adds the old servers' answers to `results`."""
+    try:
+        yield
+    except LayerfairError as error:
+        if not (urls := _list_sealed_urls(results)):
+            raise
+        raise ConfigurationError(
+            f"{error}. These old servers are already sealed, and keep their data: "
+            f"{', '.join(urls)}. Run this command again to complete the restore"
+        ) from error
 
 
 def _write_kits(
@@ -159,6 +182,26 @@ def _write_kits(
             directory = kit.directory
         certificate = kit.ca_path.read_bytes()
         write_kit(directory, None, kit.server_urls, certificate, access.secrets[name], None, name)
+
+
+def _write_initial_state(
+    staged: Deployment,
+    source: Deployment,
+    backup: Backup,
+    order: SealOrder,
+    seal_results: Collection[SealResult],
+) -> RestoredAccess:
+    """Write the kits and the renumbered backup. A second call replaces the first one's result."""
+    backup_list = get_access_list(backup.manifest.build_snapshot())
+    access = choose_access(load_kit(source.admin_kit), backup_list, seal_results)
+    if staged.credentials_directory.exists():
+        shutil.rmtree(staged.credentials_directory)
+    _write_kits(staged, source, backup, access)
+    values = {keys.SEAL_ORDER: encode_json(order)}
+    if not access.is_final:
+        values[keys.SUSPENSION] = b""
+    write_renumbered_backup(staged, backup, order.first_version, access.access_list, values)
+    return access
 
 
 def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> RestoreResult:
@@ -180,7 +223,10 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
     # Before 0.5, a restore that might have been a rehearsal was linked, but not announced.
     successors = list_linked_kits(kit, includes_predecessors=False, includes_originals=False)[1:]
     old_urls = announced_urls.union(*(successor.server_urls for successor in successors))
-    with stage_deployment(deployment) as staged:
+    results = dict[str, SealResult]()
+    with _explain_failure_after_seal(results), stage_deployment(deployment) as staged:
+        if (path := deployment.credentials_directory).exists():
+            raise ConfigurationError(f"{path} already exists; choose another --directory")
         if not plan.seals_running:
             check_no_server_ready(old_urls, source.authority_directory / "ca.pem")
         model_path, bootstrap = get_model_path(backup, snapshot), create_bootstrap_file(servers)
@@ -190,18 +236,17 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
             path = get_activation_path(staged.authority_directory, deployment_id)
             write_activation_record(path, ActivationRecord(superseded_urls=tuple(sorted(old_urls))))
         expires_at = time.time() + timedelta(days=SERVER_VALIDITY_DAYS).total_seconds()
-        order, results = _issue_order(
-            SealOrder(deployment_id, first_version, urls, tuple(sorted(old_urls)), expires_at),
-            backup,
-            plan,
-        )
-        announced_results = [result for url, result in results.items() if url in announced_urls]
-        access = choose_access(kit, get_access_list(snapshot), announced_results)
-        _write_kits(staged, source, backup, access)
-        values = {keys.SEAL_ORDER: encode_json(order)}
-        if not access.is_final:
-            values[keys.SUSPENSION] = b""
-        write_renumbered_backup(staged, backup, order.first_version, access.access_list, values)
+        order = SealOrder(deployment_id, first_version, urls, tuple(sorted(old_urls)), expires_at)
+        access = _write_initial_state(staged, source, backup, _sign_order(order, source), ())
+        if plan.seals_running:
+            # A seal is irreversible, so the steps after it are run once before it.
+            _send_order(order, backup, source)  # Unsigned, it only detects a release before 0.5.
+            link_successor(staged, deployment, source)
+            sync_deployment(staged)
+            order, answers = _seal_old_servers(order, backup, source)
+            results.update(answers)
+            announced = [result for url, result in results.items() if url in announced_urls]
+            access = _write_initial_state(staged, source, backup, order, announced)
         sealed_lists = (result.access_list for result in results.values() if result.access_list)
         addition = KitRecord(
             revoked_hashes=frozenset().union(*map(AccessList.list_revoked_hashes, sealed_lists)),
@@ -210,6 +255,6 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
         )
         extend_record(kit, addition)
         link_successor(staged, deployment, source)
-    sealed_urls = tuple(url for url, result in results.items() if result.access_list)
+    sealed_urls = _list_sealed_urls(results)
     has_new_addresses = {server.url for server in old_servers}.isdisjoint(urls)
     return RestoreResult(deployment, order.first_version, access, sealed_urls, has_new_addresses)

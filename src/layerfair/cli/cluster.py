@@ -1,7 +1,6 @@
 """`layerfair cluster`."""
 
 import shlex
-from functools import partial
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -56,13 +55,11 @@ def activate_servers(
 
     If it is interrupted, run it again.
     """
-    from layerfair.admin.old_servers import check_superseded_servers_stopped
     from layerfair.cluster.activation import activate_cluster
     from layerfair.cluster.provisioning import Deployment
 
     deployment = Deployment(directory)
-    check = None if seals_running else partial(check_superseded_servers_stopped, deployment)
-    activate_cluster(deployment, timeout, _print_wait, never_started, check)
+    activate_cluster(deployment, timeout, _print_wait, never_started, seals_running)
     typer.echo(
         "The cluster is active. A server that starts later joins it. Wait until all are healthy "
         f"with: layerfair cluster wait --kit {shlex.quote(str(deployment.admin_kit))}"

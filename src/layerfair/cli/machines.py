@@ -53,7 +53,7 @@ def _check_single_server_is_stopped(
     configs: "Sequence[ServerConfig]", directory: Path, host: str | None
 ) -> None:
     """Raise if the only server runs at another address than `host`, although it gave no status."""
-    from layerfair.admin.probes import find_running_server
+    from layerfair.cluster.probes import find_running_server
     from layerfair.cluster.provisioning import Deployment, parse_address
     from layerfair.cluster.replacements import read_replacements
 

@@ -22,6 +22,7 @@ from layerfair.cluster.activation_record import (
     write_activation_record,
 )
 from layerfair.cluster.locks import lock_directory
+from layerfair.cluster.probes import find_running_server
 from layerfair.cluster.provisioning import Deployment
 from layerfair.config import ServerAddress
 from layerfair.deployment_id import read_deployment_id
@@ -68,18 +69,31 @@ def choose_founders(
     return None if server_count - excluded_count < majority_count else []
 
 
+def _check_superseded_servers_stopped(restored: Deployment, urls: Collection[str]) -> None:
+    """Raise if a server runs at one of `urls`, even one that is paused or lacks a majority."""
+    own_urls = {address.url for address in restored.list_addresses()}
+    ca_path = restored.authority_directory / "ca.pem"
+    # At a reused address, the restore's own empty server runs, but is not ready.
+    if url := find_running_server(sorted(set(urls) - own_urls), ca_path) or find_running_server(
+        sorted(own_urls.intersection(urls)), ca_path, is_readiness_required=True
+    ):
+        raise ConfigurationError(
+            f"{url} still runs. {restored.directory} is a restore, and activating it seals that "
+            "server's deployment permanently. To test the backup, run `layerfair backup rehearse` "
+            "instead. To replace that deployment, stop its servers, or pass --seal-running. "
+            "Nothing was changed"
+        )
+
+
 class Activator:
     def __init__(
-        self,
-        deployment: Deployment,
-        is_unused: bool = False,
-        check_superseded: Callable[[Collection[str]], None] | None = None,
+        self, deployment: Deployment, is_unused: bool = False, seals_running: bool = False
     ) -> None:
         """`is_unused` states that a deployment from before 0.5, which has no record, never ran.
 
-        `check_superseded` gets the URLs that a restore will seal, and raises to prevent that.
+        Without `seals_running`, a restore is not activated while a server that it would seal runs.
         """
-        self._check_superseded = check_superseded
+        self._seals_running = seals_running
         self._config = deployment.load_server_configs()[0]
         self._deployment = deployment
         self._deployment_id = read_deployment_id(self._config)
@@ -129,8 +143,8 @@ class Activator:
                 )
             nonces = record.nonces | {state.server_name: state.nonce for state in founders}
             if nonces != record.nonces:
-                if self._check_superseded and not record.nonces:
-                    self._check_superseded(record.superseded_urls)
+                if not (self._seals_running or record.nonces):
+                    _check_superseded_servers_stopped(self._deployment, record.superseded_urls)
                 write_activation_record(path, replace(record, nonces=nonces))
         return {s.server_name: sign_message(authority, s.encode_message()) for s in founders}
 
@@ -168,14 +182,14 @@ def activate_cluster(
     timeout: float,
     on_wait: Callable[[str], None] = lambda problem: None,
     is_unused: bool = False,
-    check_superseded: Callable[[Collection[str]], None] | None = None,
+    seals_running: bool = False,
 ) -> None:
     """Return once the cluster exists, which needs a majority of its servers. It may not be ready.
 
     This can be repeated, also after an interruption. Raises ConfigurationError instead of creating
     a second cluster, and ActivationTimeoutError after `timeout` seconds.
     """
-    activator = Activator(deployment, is_unused, check_superseded)
+    activator = Activator(deployment, is_unused, seals_running)
     start_time, last_problem = time.monotonic(), None
     while True:
         elapsed_seconds = time.monotonic() - start_time

@@ -268,6 +268,11 @@ def _delete_interrupted_attempts(deployment: Deployment) -> None:
         shutil.rmtree(staging_directory)
 
 
+def sync_deployment(deployment: Deployment) -> None:
+    with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
+        list(pool.map(sync_path, deployment.directory.rglob("*")))
+
+
 def _move_staged_parts(staged: Deployment, deployment: Deployment) -> None:
     origin = os.fsencode(deployment.admin_kit.resolve())
     (staged.admin_kit / ORIGIN_FILE_NAME).write_bytes(origin)
@@ -275,8 +280,7 @@ def _move_staged_parts(staged: Deployment, deployment: Deployment) -> None:
     activation_path = get_activation_path(staged.authority_directory, deployment_id)
     if not activation_path.exists():  # A restore writes its own.
         write_activation_record(activation_path, ActivationRecord())
-    with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
-        list(pool.map(sync_path, staged.directory.rglob("*")))
+    sync_deployment(staged)
     parts = [part for part in (staged.credentials_directory, *staged.list_parts()) if part.exists()]
     names = " ".join(part.name for part in parts)
     replace_file(staged.directory / _MOVED_NAMES_FILE_NAME, names.encode())
