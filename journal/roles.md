@@ -85,6 +85,23 @@ servers. The run with 400 members was not repeated. Overloaded servers still can
 A probe also fails on a link that is cut. After six of six partitions, the returning server therefore reported
 slow links for another 0.2 to 0.9 s. A probe without heartbeats now counts only while its peer is down: none of six.
 
+## Waits on an overloaded machine
+
+The campaign `cut_roles` failed once on an overloaded machine. A wait is the detection of the cut, about 4 s, plus the
+interrupted round and its repetition, so it grows with the length of a round. All runs shared a 32-core VM with other tests.
+
+| Cores | Load average | Runs | Failed | Longest wait of a member |
+|---|---|---|---|---|
+| Any | 50 to 85 | 4 | 1 | 8.2 s |
+| 4 | 10 to 50 | 3 | 0 | 13.1 s |
+| 3 | 30 to 50 | 2 | 1 | 13.8 s |
+| 2 | 50 to 85 | 2 | 2 | 23.6 s |
+
+On three cores, rounds took 5.5 s without any fault. The failure on any cores was a stall of 15.1 s after the failover, with rounds of
+4 to 5 s: the workload's candidates had lost repeatedly, so one round restored the release, and the next rejected all its updates for their
+discarded bases. Neither counts as progress. The wrong guess was a regression. Side by side on eight cores, 0.4.0 and 0.5.0 each used
+3.2 to 3.3 cores, made 32 and 31 rounds, and had waits of at most 9.6 and 10.9 s (one run each). Nothing was changed.
+
 ## A coordinator that hangs
 
 Heartbeats renew the lease, so a coordinator whose round loop awaited something for ever kept its term. A step
