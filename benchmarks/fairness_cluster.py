@@ -3,21 +3,25 @@
     python benchmarks/fairness_cluster.py --cache /tmp/fairness --task wages --seeds 3000 3001
     python benchmarks/fairness_cluster.py --cache /tmp/fairness --task wabash
     python benchmarks/fairness_cluster.py --cache /tmp/fairness --task large --strategies fedavg
+    python benchmarks/fairness_cluster.py --task drift-430 --seeds 13000
 
 Every member uploads with its own client and credential. `min_updates` is set to each round's
 attendance, so that the cluster aggregates the same members as the simulator.
+
+In a task of absence.py, the coordinator computes the stand-in updates from the model's program, and
+is killed halfway through the absence. Members wait for each stand-in, as a long round would.
 """
 
 import argparse
-import sys
-import tempfile
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
 import numpy as np
 import torch
+from absence_support import cluster as absence_cluster
+from absence_support.runs import run_task
+from absence_support.tasks import TASKS as ABSENCE_TASKS
+from fairness_support.cluster import ClusterStrategy, open_cluster
 from fairness_support.figures import format_estimate, get_finals, get_releases, print_table
 from fairness_support.runs import (
     FIRST_REPORTED_SEED,
@@ -31,107 +35,18 @@ from fairness_support.runs import (
 from fairness_support.tasks import TASKS, create_federation
 from threadpoolctl import threadpool_limits
 
-from layerfair import Evaluation
-from layerfair.client import Client, Transport
-from layerfair.cluster.local import LocalCluster
-from layerfair.config import RoundSettings
 from layerfair.simulation import SimulationResult
-from layerfair.simulation.runner import generate_versions, measure_checkpoint, record_checkpoints
-from layerfair.simulation.weights import get_tensor_slices
+from layerfair.simulation.runner import generate_versions, record_checkpoints
 from layerfair.tensors.model_file import write_model
 
-TIMEOUT_SECONDS = 600
-THREAD_COUNT = 8
 WARMUP_ROUND_COUNT = 25
-
-
-class ClusterStrategy:
-    """A simulator strategy that has the servers aggregate each round."""
-
-    def __init__(self, federation, admin, clients):
-        self._federation, self._admin, self._clients = federation, admin, clients
-        self._model = clients[0].fetch_model(timeout=TIMEOUT_SECONDS)
-        self._previous_indices = np.zeros(0, int)
-        self.release_checkpoints = []
-
-    def aggregate(self, updates):
-        model, template = self._model, self._federation.initial_weights
-        tensor_slices = get_tensor_slices(template).items()
-        for index in updates.member_indices:
-            self._compare_candidate(index, updates.round_number)
-        patch = {"min_updates": len(updates.member_indices)}
-        self._admin.request_json("PATCH", "/v1/admin/settings", body=patch, timeout=TIMEOUT_SECONDS)
-
-        def submit_result(index, loss, accuracy, delta=None):
-            evaluation = self._build_evaluation(index, loss, accuracy)
-            if delta is None:
-                self._clients[index].submit_evaluation(model, evaluation, TIMEOUT_SECONDS)
-            else:
-                tensors = {n: delta[part].reshape(template[n].shape) for n, part in tensor_slices}
-                self._clients[index].submit_delta(model, tensors, evaluation, None, TIMEOUT_SECONDS)
-
-        departed = np.setdiff1d(self._previous_indices, updates.member_indices)
-        with ThreadPoolExecutor(THREAD_COUNT) as executor:
-            if len(departed):
-                figures = self._federation.evaluate_members(
-                    model.weights, departed, updates.round_number, "validation"
-                )
-                list(executor.map(submit_result, departed, *figures))
-            columns = updates.member_indices, updates.losses, updates.accuracies, updates.deltas
-            list(executor.map(submit_result, *columns))
-        self._previous_indices = updates.member_indices
-        self._model = self._clients[0].fetch_model(model.version, TIMEOUT_SECONDS)
-        if self._model.version != updates.round_number:
-            sys.exit(f"round {updates.round_number} produced version {self._model.version}")
-        print(f"version {self._model.version}", end="\r", file=sys.stderr)
-        return self._model.weights
-
-    def measure_release(self, round_number):
-        deployed = self._clients[0].fetch_release(TIMEOUT_SECONDS) or self._model
-        checkpoint = measure_checkpoint(self._federation, deployed.weights, round_number)
-        self.release_checkpoints.append(checkpoint)
-
-    def _compare_candidate(self, index, round_number):
-        def evaluate_model(model):
-            (loss,), (accuracy,) = self._federation.evaluate_members(
-                model.weights, np.array([index]), round_number, "validation"
-            )
-            return self._build_evaluation(index, loss, accuracy)
-
-        client = self._clients[index]
-        if candidate := client.fetch_candidate(TIMEOUT_SECONDS):
-            pair = [model and evaluate_model(model) for model in (candidate, candidate.release)]
-            client.submit_candidate_evaluation(candidate, *pair, TIMEOUT_SECONDS)
-
-    def _build_evaluation(self, index, loss, accuracy):
-        whole_results = getattr(self._federation, "validation_results", {})
-        row_count = self._federation.validation_row_counts[index]
-        return whole_results.get(index) or Evaluation(loss, accuracy, row_count)
 
 
 def train_on_cluster(task, seed, server_count):
     federation = create_federation(task, seed)
-    with ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="layerfair-")))
-        write_model(federation.initial_weights, directory / "initial.safetensors")
-        cluster = stack.enter_context(
-            LocalCluster.create(
-                directory / "cluster",
-                directory / "initial.safetensors",
-                server_count,
-                federation.member_ids,
-                RoundSettings(
-                    round_seconds=0.01, evaluation_timeout=TIMEOUT_SECONDS, retained_versions=8
-                ),
-                cpu_count=2,
-            )
-        )
-        kits = [cluster.member_kits[member_id] for member_id in federation.member_ids]
-        strategy = ClusterStrategy(
-            federation,
-            stack.enter_context(Transport(cluster.admin_kit)),
-            [stack.enter_context(Client(kit)) for kit in kits],
-        )
+    write_initial_model = partial(write_model, federation.initial_weights)
+    with open_cluster(federation, write_initial_model, server_count) as (_, admin, clients):
+        strategy = ClusterStrategy(federation, admin, clients)
         versions = generate_versions(federation, strategy)
         interval = get_task_interval(task)
         checkpoints = record_checkpoints(
@@ -170,19 +85,41 @@ def format_row(label, results):
     ]
 
 
+def compare_absence_task(task, seeds, server_count, labels):
+    results = {"cluster": [absence_cluster.run_task(task, seed, server_count) for seed in seeds]}
+    results |= {label: [run_task(task, label, seed) for seed in seeds] for label in labels}
+    names = list(results["cluster"][0])
+    rows = [
+        [
+            label,
+            *(
+                ", ".join(f"{run[name]:.1f}" if name in run else "-" for run in runs)
+                for name in names
+            ),
+        ]
+        for label, runs in results.items()
+    ]
+    print_table(["By seed", *names], rows)
+
+
 def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--cache", type=Path, required=True, help="directory of finished runs")
-    parser.add_argument("--task", choices=TASKS, metavar="NAME", default="wages")
+    parser.add_argument("--cache", type=Path, help="directory of finished runs")
+    parser.add_argument("--task", choices=TASKS | ABSENCE_TASKS, metavar="NAME", default="wages")
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--seeds", nargs="+", type=int, default=[FIRST_REPORTED_SEED])
     parser.add_argument("--strategies", nargs="*", default=["fair"], help="run in one process")
     arguments = parser.parse_args()
     cache, name, seeds = arguments.cache, arguments.task, arguments.seeds
-    cache.mkdir(parents=True, exist_ok=True)
     torch.set_num_threads(1)
+    if name not in TASKS:
+        compare_absence_task(ABSENCE_TASKS[name], seeds, arguments.servers, arguments.strategies)
+        return
+    if cache is None:
+        parser.error(f"--task {name} needs --cache")
+    cache.mkdir(parents=True, exist_ok=True)
     with threadpool_limits(1):
         results = [train_on_cluster_cached(cache, name, seed, arguments.servers) for seed in seeds]
     rows = [format_row("cluster", results)]

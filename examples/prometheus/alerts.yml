@@ -102,6 +102,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "Some layers no longer train: every step conflicts with a member."}
+      - alert: LayerfairStandInMissing
+        expr: max(layerfair_members_without_stand_in{reason=~"no_program|no_pytorch|worker_.*"}) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations: {summary: "The model may forget absent members; `layerfair status` says why."}
       - alert: LayerfairWeightsRestored
         expr: max(layerfair_round_restored) == 1
         labels: {severity: info}

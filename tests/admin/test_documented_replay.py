@@ -1,12 +1,10 @@
 """The replay example of docs/reports.md, run on a real server's reports."""
 
-import re
-from pathlib import Path
-
 import numpy as np
 import pytest
 from support.cluster import start_cluster
 from support.commands import run_command
+from support.documented_replay import load_documented_replay
 from support.members import EVALUATION, create_large_weights, perturb_weights
 from support.raw_api import RawApi
 
@@ -19,13 +17,6 @@ def cluster(tmp_path):
     weights = create_large_weights(60_000)
     with start_cluster(tmp_path, weights, round_seconds=0.05, evaluation_timeout=0) as cluster:
         yield cluster
-
-
-def load_documented_replay():
-    text = (Path(__file__).parents[2] / "docs" / "reports.md").read_text()
-    namespace = {}
-    exec(re.search(r"```python\n(.*?)```", text, re.DOTALL)[1], namespace)
-    return namespace["replay_rounds"]
 
 
 def test_documented_replay_reproduces_every_version(cluster):

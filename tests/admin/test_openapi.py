@@ -4,17 +4,20 @@ import json
 import re
 from pathlib import Path
 
+import numpy as np
 import pytest
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
 from support.cluster import wait_until
-from support.raw_api import RawApi, connect_members
+from support.raw_api import RawApi, connect_members, encode_delta
 
 from layerfair.protocol.kit import hash_credential
 from layerfair.protocol.problems import STATUS_BY_CODE
+from layerfair.protocol.stand_in_tasks import RESULT_SIZE_HEADER
 from layerfair.server.api.openapi import build_description
 from layerfair.server.api.openapi_operations import OPERATIONS
 from layerfair.server.http_worker import API_MODULES
+from layerfair.tensors.reference_file import build_reference, encode_reference
 
 DOCS = Path(__file__).parents[2] / "docs"
 DESCRIPTION = build_description()
@@ -134,6 +137,13 @@ def test_responses_of_every_route_match_the_description(cluster):
         "PATCH", "/v1/admin/settings?request_id=a", {"paused": True, "release_interval": 1}
     )
     model = member.fetch_model()
+    summary = {"base_version": 0, "member_ids": ["absent"]}
+    result = json.dumps(
+        {"summary": summary, "digest": model.digest, "revocation_token": 0}
+    ).encode()
+    body = result + encode_delta(model.create_delta())
+    admin.request("PUT", "/v1/admin/stand-in/result", body, {RESULT_SIZE_HEADER: len(result)})
+    admin.request("GET", "/v1/admin/stand-in/updates/0")
     other.put_evaluation(model)
     revoked.put_update("rejected", model)
     member.put_update("first", model)
@@ -160,6 +170,12 @@ def test_responses_of_every_route_match_the_description(cluster):
     other.request("GET", "/v1/status")
     admin.send_json("POST", "/v1/admin/releases", {"version": 1})
     admin.request("GET", "/v1/admin/releases/1/model")
+    rows = {"0": np.random.default_rng(0).standard_normal((1000, 16), np.float32)}
+    reference = build_reference(rows, lambda inputs: inputs["0"][:, :4], "values", 1)
+    member.request("PUT", "/v1/reference", encode_reference(reference))
+    admin.send_json("POST", "/v1/admin/stand-in/references", {"member_ids": [member.member_id]})
+    admin.request("GET", "/v1/admin/stand-in/task?wait=0")
+    member.request("DELETE", "/v1/reference")
     for caller in (member, admin):
         for path in ("release", "releases", "releases/1", "candidates", "candidates/latest"):
             caller.request("GET", f"/v1/{path}")

@@ -30,6 +30,7 @@ MEMBER_ROUTES = {
     "/v1/evaluations/{version}",
     "/v1/reports/{round_number}",
     "/v1/report-summaries",
+    "/v1/reference",
     "/v1/release",
     "/v1/releases",
     "/v1/releases/{number}",

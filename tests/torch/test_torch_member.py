@@ -30,7 +30,8 @@ def test_the_initial_model_marks_tied_frozen_and_buffer_tensors(tmp_path):
         assert set(file.keys()) == set(Network().state_dict())
         texts = file.metadata()
         assert texts.pop("format") == "pt"
-        metadata = {key: json.loads(text) for key, text in texts.items()}
+        assert texts.pop("layerfair.program")
+    metadata = {key: json.loads(text) for key, text in texts.items()}
     assert metadata["layerfair.tied"] == [["encoder.weight", "decoder.weight"]]
     assert set(metadata["layerfair.buffers"]) == set(dict(Network().named_buffers()))
     assert metadata["layerfair.frozen"] == ["frozen.bias", "frozen.weight"]

@@ -22,6 +22,7 @@ from layerfair.rounds.records import (
     get_record,
     get_revisions,
 )
+from layerfair.rounds.stand_ins import withdraw_reference
 
 # Only audited actions write these ranges, so the audit log's comparison covers them.
 _RANGES = (
@@ -97,7 +98,7 @@ def rotate_credential(member_id: str, credential_hash: str) -> Action:
 
 
 def revoke_member(member_id: str) -> Action:
-    """Mark the member as revoked, and delete its credential.
+    """Mark the member as revoked, and delete its credential and its reference.
 
     The next publication drops the member's history, and its pending updates are rejected, also if
     the ID is enrolled again. Admissions compare the credential, and publications `REVOCATIONS`.
@@ -130,7 +131,9 @@ def revoke_member(member_id: str) -> Action:
                 keys.build_key(keys.REFUSALS, member_id),
                 keys.build_key(keys.CREDENTIALS, member.credential_hash),
             ],
-        )
+            # A stand-in update may follow from the member's reference without naming the member.
+            delete_prefixes=[keys.STAND_IN_RESULTS],
+        ).merge(withdraw_reference(member_id))
         return Change(transaction, {"member_ids": [member_id]})
 
     ranges = (*_RANGES, keys.OPEN_ROUND, keys.REVOCATIONS, keys.build_range(keys.ADMISSIONS))

@@ -21,7 +21,7 @@ from layerfair.protocol.credentials import CREDENTIAL_NAME_PATTERN, CredentialRo
 _ROLES = get_args(CredentialRole)
 app = typer.Typer(
     no_args_is_help=True,
-    help="Add, list and revoke the credentials of administrators, auditors and metrics collectors.",
+    help="Add, list and revoke the credentials of all but members.",
 )
 
 
@@ -45,7 +45,7 @@ def add_credential(
         typer.Option(
             metavar="|".join(_ROLES),
             help="An auditor reads reports, settings and the audit log, but no model or update. "
-            "The role metrics reads only /metrics.",
+            "The role metrics reads only /metrics. The role worker is for `layerfair worker`.",
         ),
     ],
     output_directory: Annotated[

@@ -21,6 +21,7 @@ from layerfair.cli import (
     simulate,
     status,
     verify,
+    worker,
 )
 from layerfair.errors import LayerfairError
 from layerfair.protocol.credentials import redact_credentials
@@ -36,6 +37,7 @@ app.command("simulate")(simulate.simulate)
 app.command("verify")(verify.verify_deployment)
 app.command("init")(init.initialize_deployment)
 app.command("server")(server.start_server)
+app.command("worker")(worker.start_worker)
 app.command("local-cluster")(local_cluster.run_local_cluster)
 app.command("status")(status.show_status)
 app.command("report")(report.show_report)

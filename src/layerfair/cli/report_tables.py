@@ -20,6 +20,7 @@ from layerfair.protocol.report_columns import (
     get_member_state,
     list_metric_names,
 )
+from layerfair.protocol.stand_in_coverage import describe_coverage
 
 if TYPE_CHECKING:  # Importing pydantic would slow down every command.
     from layerfair.protocol.releases import CandidateReport, ReleaseReport
@@ -162,6 +163,8 @@ def _list_events(report: Report) -> list[str]:
         lines.append(f"{format_count(count, 'evaluation')} used local tensors")
     if report["outlier_member_ids"]:
         lines.append(f"Outliers: {', '.join(report['outlier_member_ids'])}")
+    if coverage := report.get("stand_in_coverage"):  # Servers before 0.5 omit it.
+        lines.append(describe_coverage(coverage))
     if report["is_replacement"]:
         return [*lines, "An administrator replaced the model"]
     if report["restore_reason"]:

@@ -10,6 +10,7 @@ from layerfair._support.text import format_count, format_ranges
 from layerfair.cli.output import format_size, print_json, print_table
 from layerfair.cli.release_status import format_release_status
 from layerfair.cli.session_options import AsJson, KitDirectory, Timeout, connect
+from layerfair.protocol.stand_in_coverage import describe_coverage
 
 if TYPE_CHECKING:
     from layerfair.protocol.status import ServerStatus
@@ -70,6 +71,8 @@ def show_status(
             f"Conflicting updates blocked {format_count(status.blocked_layer_count, 'layer')} in "
             f"round {status.published_version}. Its report lists the layers."
         )
+    if status.stand_in_coverage:
+        problem_lines.append(describe_coverage(status.stand_in_coverage))
     if status.lost_rounds:
         problem_lines.append(describe_lost_rounds(status.lost_rounds))
     if status.move:

@@ -12,6 +12,9 @@ from dataclasses import asdict
 from os import PathLike
 from typing import Any, Literal, Self, get_args
 
+import numpy as np
+from numpy.typing import NDArray
+
 from layerfair.client.call import Call
 from layerfair.client.delta_file import DeltaFile, UploadDtype, create_delta_file
 from layerfair.client.download import Download, Model, PartialDownload
@@ -41,6 +44,12 @@ from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.update_direction import UpdateDirection, parse_update_direction
 from layerfair.protocol.update_ids import UPDATE_ID_RULE, is_valid_update_id
 from layerfair.tensors.gradients import Delta
+from layerfair.tensors.reference_file import (
+    OutputKind,
+    Reference,
+    build_reference,
+    encode_reference,
+)
 
 _URL_REFRESH_SECONDS = 600.0
 _URL_REFRESH_AFTER_FAILURE_SECONDS = 10.0
@@ -292,6 +301,45 @@ class Client:
         with _translate_refusals():
             path = f"/v1/candidates/{candidate.number}/evaluation"
             self.transport.put_evaluation(path, body, timeout)
+
+    def submit_reference(
+        self,
+        release: Release,
+        rows: NDArray[Any] | Sequence[NDArray[Any]],
+        compute_outputs: Callable[..., Any],
+        output_kind: OutputKind = "logits",
+        timeout: float | None = None,
+    ) -> bool:
+        """Send what a stand-in needs during this member's absences. See docs/stand-ins.md.
+
+        `rows` are training inputs without labels: an array, or one for each input of the model.
+        `compute_outputs` takes such arrays, and returns the outputs of `release` for them.
+        Returns False, and sends nothing, if no reference can represent the rows.
+        """
+        if not isinstance(release, Release):
+            raise InvalidUpdateError(
+                f"release must be the result of fetch_release(), received {type(release).__name__}"
+            )
+        arrays = rows if isinstance(rows, tuple | list) else [rows]
+        inputs = {str(index): np.asarray(array) for index, array in enumerate(arrays)}
+        reference = build_reference(
+            inputs,
+            lambda drawn: compute_outputs(*(drawn[name] for name in inputs)),
+            output_kind,
+            release.number,
+        )
+        if reference is not None:
+            self.upload_reference(reference, timeout)
+        return reference is not None
+
+    def upload_reference(self, reference: Reference, timeout: float | None = None) -> None:
+        """Like `submit_reference`, for a reference that is already built."""
+        content = encode_reference(reference)
+        self.transport.send_change("PUT", "/v1/reference", content, timeout=timeout)
+
+    def delete_reference(self, timeout: float | None = None) -> None:
+        """Delete this member's reference from the servers. Backups keep their copies."""
+        self.transport.send_change("DELETE", "/v1/reference", timeout=timeout)
 
     def get_release_report(
         self, number: int | Literal["latest"] = "latest", timeout: float | None = None

@@ -17,6 +17,7 @@ from layerfair.client.local_tensors import (
 )
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.random_state import preserve_random_state
+from layerfair.client.references import ReferenceSender
 from layerfair.client.releases import Candidate, Release
 from layerfair.client.version_tensors import find_version_tensors
 from layerfair.errors import LayerfairError
@@ -47,8 +48,17 @@ def wait_for_due_candidate(client: Client) -> None:
             time.sleep(0.1 + elapsed_seconds / 4)
 
 
+def withdraw_reference(references: ReferenceSender) -> None:
+    with _log_failure(references.client, "this member's reference is not deleted yet"):
+        references.withdraw_if_disallowed()
+
+
 def compare_candidate(
-    client: Client, local_model: LocalModel, reporter: ConsoleReporter, loaded_version: int
+    client: Client,
+    local_model: LocalModel,
+    reporter: ConsoleReporter,
+    loaded_version: int,
+    references: ReferenceSender,
 ) -> bool:
     """Evaluate the candidate that awaits this member and the release, or return False."""
     candidate = version_tensors = None
@@ -84,6 +94,9 @@ def compare_candidate(
             save_candidate_tensors(client, candidate, version_tensors)
             evaluation = alternative
         client.submit_candidate_evaluation(candidate, evaluation, release_evaluation)
+    if release and release_evaluation:
+        with _log_failure(client, "this member's reference is not sent yet"):
+            references.send_if_due(release, release_evaluation, loaded_version)
     with _log_failure(client, "the local tensors of older candidates are not deleted yet"):
         delete_unused_tensors(client)
     return True

@@ -4,7 +4,7 @@ import hashlib
 import json
 import logging
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from email.message import Message
 from functools import cached_property
 from itertools import compress
@@ -29,6 +29,7 @@ from layerfair.client.progress import ModelKind, ProgressCallback, TransferProgr
 from layerfair.client.subnormals import preserve_subnormals
 from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE, decode_flags
 from layerfair.protocol.primary_metric import DEFAULT_PRIMARY_METRIC, PRIMARY_METRIC_HEADER
+from layerfair.protocol.stand_in_tasks import PROGRAM_METADATA_KEY
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import TIED_METADATA_KEY, get_frozen_names, view_weights
 from layerfair.tensors.step_file import StepFileError, apply_step_files
@@ -51,6 +52,8 @@ class Model:
     frozen_names: frozenset[str] = field(default=frozenset(), repr=False, kw_only=True)
     quantized_names: frozenset[str] = field(default=frozenset(), repr=False, kw_only=True)
     tied_groups: Sequence[Sequence[str]] = field(default=(), repr=False, kw_only=True)
+    program: str | None = field(default=None, repr=False, kw_only=True)
+    """What a stand-in worker runs. A member never does."""
     settings: Mapping[str, Any] = field(default_factory=dict, kw_only=True)
     """The operator's settings for members at the time of the download."""
     primary_metric: str = field(default=DEFAULT_PRIMARY_METRIC, kw_only=True)
@@ -81,20 +84,27 @@ class PartialDownload:
         self.primary_metric: str = DEFAULT_PRIMARY_METRIC
 
 
-def _create_model(partial: PartialDownload, content: NDArray[np.uint8]) -> Model:
+def view_model(
+    version: int, digest: str, content: NDArray[np.uint8], flags: Sequence[bool]
+) -> Model:
+    """`flags` says, in the order of their names, which tensors compact encodings round."""
     content.flags.writeable = False
     weights, header = view_weights(content)
-    flags = decode_flags(partial.quantized_flags) if partial.quantized_flags else []
     return Model(
-        partial.version,
-        partial.digest,
+        version,
+        digest,
         weights,
         frozen_names=get_frozen_names(header),
         quantized_names=frozenset(compress(sorted(weights), flags)),
         tied_groups=json.loads(header.metadata.get(TIED_METADATA_KEY, "[]")),
-        settings=partial.settings,
-        primary_metric=partial.primary_metric,
+        program=header.metadata.get(PROGRAM_METADATA_KEY),
     )
+
+
+def _create_model(partial: PartialDownload, content: NDArray[np.uint8]) -> Model:
+    flags = decode_flags(partial.quantized_flags) if partial.quantized_flags else []
+    model = view_model(partial.version, partial.digest, content, flags)
+    return replace(model, settings=partial.settings, primary_metric=partial.primary_metric)
 
 
 @dataclass

@@ -4,7 +4,9 @@ from collections.abc import Mapping
 from typing import Any, Protocol
 
 from layerfair.client.download import Model
+from layerfair.client.releases import Release
 from layerfair.protocol.evaluation import Evaluation
+from layerfair.tensors.reference_file import Reference
 
 
 class TrainingCancelledError(Exception):
@@ -53,6 +55,10 @@ class LocalModel(Protocol):
     def commit_training(self) -> None:
         """Keep the trained local state, now that the update has been saved."""
         return
+
+    def build_reference(self, release: Release, is_classifier: bool) -> Reference | None:
+        """Summarize the training inputs, or raise with the reason why that is impossible."""
+        return None
 
     def has_privacy_budget(self) -> bool:
         """Return whether the training is known to be differentially private."""

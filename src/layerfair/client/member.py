@@ -17,7 +17,11 @@ from typing import Any, Literal, TypedDict, Unpack
 from layerfair._support.files import delete_file
 from layerfair.client.api import Client
 from layerfair.client.best_versions import delete_discarded_versions, keep_version
-from layerfair.client.comparison import compare_candidate, wait_for_due_candidate
+from layerfair.client.comparison import (
+    compare_candidate,
+    wait_for_due_candidate,
+    withdraw_reference,
+)
 from layerfair.client.delta_file import UploadDtype
 from layerfair.client.download import Model
 from layerfair.client.errors import (
@@ -32,6 +36,7 @@ from layerfair.client.loop_lock import iterate_exclusively
 from layerfair.client.noise import NoiseFunction, compute_noisy_changes
 from layerfair.client.outbox import discard_damaged_update, get_update_id, load_update, save_update
 from layerfair.client.progress import ConsoleReporter
+from layerfair.client.references import ReferenceSender
 from layerfair.client.staged_tensors import commit_staged_tensors, delete_staged_tensors
 from layerfair.client.tied_changes import join_tied_changes
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
@@ -70,6 +75,8 @@ class MemberOptions(TypedDict, total=False):
     """Contribute to the latest version unless already done, and never wait for a version."""
     evaluate_candidates: bool
     """Compare each candidate with the current release, after the round's upload."""
+    send_reference: bool
+    """With a release, send input quantiles for a stand-in. Never with `add_noise` or Opacus."""
     keep_best_of: int | None
     """Keep on disk the version with the lowest loss among this many latest versions."""
     settings: dict[str, Any]
@@ -129,11 +136,15 @@ def iterate_versions(
             )
         settings = options.get("settings", {})
         counter = UpdateCounter(client.transport.state_directory, round_count, is_private)
+        references = ReferenceSender(
+            client, local_model, lambda: options.get("send_reference", True) and not is_private()
+        )
         loop = _MemberLoop(
             client,
             local_model,
             reporter,
             counter,
+            references,
             add_noise,
             direction,
             keep_best_of,
@@ -150,6 +161,7 @@ class _MemberLoop:
     local_model: LocalModel
     reporter: ConsoleReporter
     counter: UpdateCounter
+    references: ReferenceSender
     add_noise: NoiseFunction | None
     update_direction: UpdateDirection
     keep_best_of: int | None
@@ -224,9 +236,10 @@ class _MemberLoop:
             receipt = self._send_saved_update()
             counter.add_update(receipt)
             is_first = is_first and not receipt
+            withdraw_reference(self.references)
             if evaluate_candidates:
                 with self._explain_replacement(math.inf), request_metric(metric):
-                    compare_candidate(self.client, self.local_model, self.reporter, version)
+                    self._compare_candidate(version)
             if once:
                 return
             if counter.is_exhausted() and not counter.has_pending_update(version):
@@ -243,10 +256,15 @@ class _MemberLoop:
             self.rejection_counts[version] += 1
         return False
 
+    def _compare_candidate(self, version: int) -> bool:
+        return compare_candidate(
+            self.client, self.local_model, self.reporter, version, self.references
+        )
+
     def _compare_last_candidate(self, last_model: Model) -> None:
         """Let the last version reach a release, and leave it in the member's model."""
         wait_for_due_candidate(self.client)
-        if compare_candidate(self.client, self.local_model, self.reporter, last_model.version):
+        if self._compare_candidate(last_model.version):
             self.local_model.load_weights(last_model)
             self.local_model.evaluate_weights()  # A Flower client receives weights only in a call.
 

@@ -17,12 +17,14 @@ from layerfair.client.errors import (
     AuthenticationError,
     RequestTimeoutError,
     RetryableError,
+    create_proxy_failure,
 )
 from layerfair.client.pool import ServerPool
 from layerfair.client.retries import prepare_retry
 from layerfair.client.state import StateFile
 from layerfair.client.state_import import prepare_state_directory
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.evaluation import SAVED_HEADER
 from layerfair.protocol.kit import is_server_url, load_kit
 from layerfair.protocol.moves import SERVERS_HEADER
 
@@ -183,6 +185,25 @@ class Transport:
     def put_evaluation(self, path: str, body: Any, timeout: float | None = None) -> None:
         content = json.dumps(body).encode()
         self.execute(f"PUT {path}", lambda call: call.put_evaluation(path, content), timeout)
+
+    def send_change(
+        self,
+        method: str,
+        path: str,
+        content: bytes = b"",
+        headers: Mapping[str, str] | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        """Send a binary body, and retry until a server, not a proxy, confirms the change."""
+        all_headers = {"Content-Length": str(len(content)), **(headers or {})}
+
+        def attempt(call: Call) -> None:
+            with call.open_response(method, path, all_headers, [content]) as connection:
+                connection.read_no_content()
+                if SAVED_HEADER not in connection.response.headers:
+                    raise create_proxy_failure(connection.response.status, b"")
+
+        self.execute(f"{method} {path}", attempt, timeout)
 
     def get_status(
         self, timeout: float | None = None, first_url: str | None = None

@@ -29,6 +29,7 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.rounds.schedule import RoundState
+from layerfair.rounds.stand_ins import RESULT_RANGE, StandInRow, find_newest_row
 from layerfair.rounds.transitions import summarize_evaluations
 from layerfair.storage.layout import ObjectReference
 
@@ -48,6 +49,7 @@ class ClosedRound:
     """By member ID, why the round omits that member's rows."""
     rejections_revision: int
     revocations_revision: int
+    stand_in: StandInRow | None
 
 
 async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
@@ -57,7 +59,7 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
     rejections_key = keys.build_key(keys.REJECTIONS, number)
     evaluations = keys.build_range(keys.EVALUATIONS, previous.version)
     snapshot = await term.metadata.read(
-        round_key, admissions, rejections_key, evaluations, *_REVOCATION_RANGES
+        round_key, admissions, rejections_key, evaluations, RESULT_RANGE, *_REVOCATION_RANGES
     )
     record = get_record(snapshot, round_key, RoundRecord)
     # A round can close before any member has evaluated its predecessor's version.
@@ -95,8 +97,10 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
         if len(applied) < int(record.round_settings.get("min_updates", 1)):
             removal_reasons |= {update.member_id: _TOO_FEW_REASON for update in applied}
     record = _remove_members(record, removal_reasons.keys())
-    revisions = (get_revision(snapshot, key) for key in (rejections_key, keys.REVOCATIONS))
-    return ClosedRound(record, updates, checkpoint, removal_reasons, *revisions)
+    revisions = get_revision(snapshot, rejections_key), get_revision(snapshot, keys.REVOCATIONS)
+    if (stand_in := find_newest_row(snapshot)) and _is_lost(term, stand_in.reference):
+        stand_in = None
+    return ClosedRound(record, updates, checkpoint, removal_reasons, *revisions, stand_in=stand_in)
 
 
 def _apply_revocations(
@@ -151,11 +155,17 @@ def summarize_updates(updates: Sequence[Update]) -> tuple[UpdateSummary, ...]:
 
 
 def list_row_ids(
-    plan: RoundPlan, updates: Sequence[Update], checkpoint: Checkpoint, published: Published
+    plan: RoundPlan,
+    updates: Sequence[Update],
+    checkpoint: Checkpoint,
+    published: Published,
+    stand_in: StandInRow | None,
 ) -> list[str]:
     references: dict[tuple[str, str | None], ObjectReference] = {}
     references.update((("live", update.member_id), update.reference) for update in updates)
     references.update((("stored", key), stored) for key, stored in checkpoint.history.items())
+    if stand_in:
+        references["stand_in", None] = stand_in.reference
     if published.direction:
         references["direction", None] = published.direction
     return [references[row.kind, row.member_id].object_id for row in plan.rows]
@@ -166,7 +176,10 @@ def build_settings(strategy: Strategy, policy_settings: dict[str, Any]) -> Aggre
 
 
 def plan_closed_round(
-    record: RoundRecord, checkpoint: Checkpoint, updates: Sequence[Update]
+    record: RoundRecord,
+    checkpoint: Checkpoint,
+    updates: Sequence[Update],
+    stand_in: StandInRow | None = None,
 ) -> RoundPlan:
     inputs = RoundInputs(
         summarize_updates(updates),
@@ -176,6 +189,7 @@ def plan_closed_round(
         record.restore_release,
         record.has_paired_evaluations,
         record.dropped_member_ids,
+        stand_in=stand_in.summary if stand_in else None,
     )
     settings = build_settings(record.strategy, record.policy_settings)
     return plan_round(settings, checkpoint.state, inputs)

@@ -17,6 +17,7 @@ from layerfair.protocol.encodings import STEP_BIT_COUNTS
 from layerfair.rounds import keys
 from layerfair.rounds.records import Update, list_records
 from layerfair.rounds.schedule import RoundState
+from layerfair.rounds.stand_ins import RESULT_RANGE, find_newest_row
 
 logger = logging.getLogger(__name__)
 
@@ -32,11 +33,15 @@ _MIN_PRODUCTS = 2e10
 async def _precompute_open_round(term: Term, job: RoundJob, state: RoundState) -> None:
     """Have the servers cache the Gram entries that the open round would need if it closed now."""
     admissions = keys.build_range(keys.ADMISSIONS, state.open_round.number)
-    snapshot = await term.metadata.read(admissions)
+    snapshot = await term.metadata.read(admissions, RESULT_RANGE)
     updates = list_records(snapshot, admissions.key, Update)
     checkpoint = await term.load_checkpoint(state.published)
     settings = build_settings(state.settings.strategy, state.settings.get_policy_settings())
-    plan = plan_round(settings, checkpoint.state, RoundInputs(summarize_updates(updates)))
+    stand_in = find_newest_row(snapshot)
+    inputs = RoundInputs(
+        summarize_updates(updates), stand_in=stand_in.summary if stand_in else None
+    )
+    plan = plan_round(settings, checkpoint.state, inputs)
     # The updates that the round still awaits probably replace the most recent stored rows.
     absent_ids = [row.member_id for row in plan.rows if row.kind == "stored" and row.member_id]
     returning_ids = heapq.nlargest(
@@ -45,7 +50,7 @@ async def _precompute_open_round(term: Term, job: RoundJob, state: RoundState) -
         key=lambda member_id: checkpoint.state.history.updates[member_id].base_version,
     )
     deferred_ids = {checkpoint.history[member_id].object_id for member_id in returning_ids}
-    row_ids = list_row_ids(plan, updates, checkpoint, state.published)
+    row_ids = list_row_ids(plan, updates, checkpoint, state.published, stand_in)
     if row_ids := [row_id for row_id in row_ids if row_id not in deferred_ids]:
         bit_counts = term.schema.list_bit_counts(STEP_BIT_COUNTS[state.settings.step_encoding])
         row_count = max(len(plan.rows), state.settings.min_updates)

@@ -24,6 +24,7 @@ from layerfair.coordinator.closed_round import (
 from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.history_migration import recover_applied_versions
 from layerfair.coordinator.restore_effects import plan_restore_effects
+from layerfair.coordinator.stand_ins import drop_rolled_back_references, plan_stand_in_state
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding
 from layerfair.protocol.lineage import Lineage
@@ -71,6 +72,7 @@ async def publish_closed_round(
     checkpoint_reference = create_reference("checkpoint", len(encoded))
     references = (*vars(objects).values(), checkpoint_reference)
     async with declare_intent(term.metadata, *references) as intent:
+        coverage, stand_in_writes = await plan_stand_in_state(term, computed.plan, computed.outcome)
         stored, _ = await gather_or_cancel(
             [
                 job.store_model(computed.base, computed.step, objects),
@@ -79,6 +81,7 @@ async def publish_closed_round(
         )
         assert stored is not None  # For the type checker: only `write_object` returns None.
         publication = _build_publication(computed, stored, job.timings)
+        publication = replace(publication, stand_in_coverage=coverage)
         published = _build_version(state.published, computed.plan, stored, publication)
         published = replace(published, checkpoint=checkpoint_reference, direction=objects.direction)
         transaction = publish_round(
@@ -88,6 +91,8 @@ async def publish_closed_round(
             Transaction(
                 {keys.REVOCATIONS: closed.revocations_revision}, deletes=[keys.REVOCATIONS]
             ),
+            stand_in_writes,
+            await drop_rolled_back_references(term, closed.record.restore_version),
             await plan_version_candidate(term, state, published, checkpoint.state),
             await plan_restore_effects(term, state, closed.record, computed.plan),
         ):
@@ -113,9 +118,11 @@ async def _compute_round(
     )
     closed = replace(closed, checkpoint=checkpoint)
     read_at = time.monotonic()
-    plan = plan_closed_round(closed.record, closed.checkpoint, closed.updates)
+    plan = plan_closed_round(closed.record, closed.checkpoint, closed.updates, closed.stand_in)
     base = await _read_base_model(term, state, plan)
-    row_ids = list_row_ids(plan, closed.updates, closed.checkpoint, state.published)
+    row_ids = list_row_ids(
+        plan, closed.updates, closed.checkpoint, state.published, closed.stand_in
+    )
     encoding = state.settings.step_encoding
     bit_counts = term.schema.list_bit_counts(STEP_BIT_COUNTS[encoding])
     job.timings |= {"read": read_at - started_at, "plan": time.monotonic() - read_at}
@@ -216,6 +223,7 @@ def _build_publication(
         step_bytes=stored.step.reference.size,
         stored_update_bytes=sum(update.reference.size for update in updates),
         local_buffers=_group_local_buffers(plan),
+        stand_in=plan.stand_in,
     )
 
 

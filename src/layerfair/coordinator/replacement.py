@@ -79,6 +79,7 @@ async def publish_replacement(term: Term, state_snapshot: Snapshot) -> None:
             transaction,
             puts={**transaction.puts, **puts},
             deletes=[*transaction.deletes, keys.REPLACEMENT],
+            delete_prefixes=[*transaction.delete_prefixes, keys.STAND_INS],
         )
         if await intent.commit(term.metadata, term.fence_transaction(transaction)):
             logger.info("published version %d, which replaces the model", version)

@@ -26,6 +26,7 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.rounds.releases.records import get_releases
+from layerfair.rounds.stand_ins import list_stand_in_objects
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX, SCANNED_OBJECTS_PER_SECOND
 from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.large_values import (
@@ -82,6 +83,7 @@ async def release_objects(term: Term) -> NextWork:
         keys.build_range(keys.VERSIONS),
         keys.build_range(keys.ADMISSIONS),
         keys.build_range(keys.HOLDS),
+        keys.build_range(keys.STAND_INS),
         keys.build_range(OBJECT_PREFIX, keys_only=True),
         keys.build_range(OWNER_PREFIX, keys_only=True),
     )
@@ -99,7 +101,7 @@ async def release_objects(term: Term) -> NextWork:
         await confirm_snapshot(term.network, snapshot)
         await term.commit(Transaction(get_revisions(snapshot, *expired_holds), deletes=deletes))
     await asyncio.sleep(len(reachable) / SCANNED_OBJECTS_PER_SECOND)
-    roots = [*_ROOT_KEYS, keys.VERSIONS, keys.HOLDS, *value_prefixes]
+    roots = [*_ROOT_KEYS, keys.VERSIONS, keys.HOLDS, keys.STAND_IN_REVOCATION, *value_prefixes]
     return _wait_for_unreachable_objects(term, snapshot, roots, revision)
 
 
@@ -141,6 +143,7 @@ def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[O
             for retained in list_records(snapshot, keys.VERSIONS, RetainedVersion)
         ),
         *(update.reference for update in list_records(snapshot, keys.ADMISSIONS, Update)),
+        *list_stand_in_objects(snapshot),
     ]
     if replacement := find_record(snapshot, keys.REPLACEMENT, Replacement):
         references.append(replacement.model.reference)

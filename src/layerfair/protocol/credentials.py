@@ -3,7 +3,7 @@
 import re
 from typing import Literal
 
-CredentialRole = Literal["administrator", "auditor", "metrics"]
+CredentialRole = Literal["administrator", "auditor", "metrics", "worker"]
 CREDENTIAL_NAME_PATTERN = r"^[a-z0-9][a-z0-9_.@-]{0,63}$"
 # The name of the credential that `layerfair init` writes.
 INITIAL_CREDENTIAL_NAME = "admin"

@@ -11,6 +11,7 @@ from pydantic import Field
 from typing_extensions import TypedDict  # pydantic needs this one before Python 3.12.
 
 from layerfair.protocol.encodings import Encoding, StepEncoding
+from layerfair.protocol.stand_in_coverage import StandInCoverage
 from layerfair.protocol.update_direction import UpdateDirection
 
 Count = Annotated[int, Field(ge=0)]
@@ -232,6 +233,13 @@ class ReportedLocalBuffers(TypedDict):
     member_ids: list[str]
 
 
+class ReportedStandIn(TypedDict):
+    """The stand-in update was computed on `base_version`, and represented these members."""
+
+    base_version: Count
+    member_ids: list[str]
+
+
 class Layer(TypedDict):
     """One trainable layer, or layers that had to be merged."""
 
@@ -273,3 +281,5 @@ class Report(Summary, OtherScores):
     dropped_member_ids: list[str]
     local_buffers: list[ReportedLocalBuffers]
     is_direction_dropped: bool
+    stand_in: ReportedStandIn | None
+    stand_in_coverage: StandInCoverage | None

@@ -9,6 +9,7 @@ from layerfair.protocol.moves import Move
 from layerfair.protocol.release_headers import CandidateNotice
 from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
 from layerfair.protocol.report import Headline, MemberResult
+from layerfair.protocol.stand_in_coverage import StandInCoverage
 
 ProblemCode = Literal[
     "unreachable",
@@ -150,6 +151,8 @@ class Status(_Document):
     """The coordinator's consecutive failures to compute the closed round."""
     blocked_layer_count: int = 0
     """Layers that the last round left unchanged, because every step conflicts with an update."""
+    stand_in_coverage: StandInCoverage | None = None
+    """Of the last round. Null if no member was overdue in it."""
     member_id: str | None
     """The caller's ID, or null if it has a named credential."""
     credential_name: str | None = None

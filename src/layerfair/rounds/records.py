@@ -21,6 +21,8 @@ from layerfair.protocol.lineage import Lineage, LineageEntry
 from layerfair.protocol.policy import Strategy
 from layerfair.protocol.primary_metric import resolve_metric_name
 from layerfair.protocol.report import EvaluationState
+from layerfair.protocol.stand_in import StandInSummary
+from layerfair.protocol.stand_in_coverage import StandInCoverage
 from layerfair.protocol.update_direction import UpdateDirection
 from layerfair.rounds import keys
 from layerfair.storage.layout import ObjectReference, StoredModel
@@ -265,6 +267,8 @@ class Publication:
     local_buffers: Annotated[tuple[LocalBuffers, ...], _OMITTED_IF_EMPTY] = ()
     is_step_zero: Annotated[bool, _OMITTED_IF_EMPTY] = False
     """Unused. Records of format version 4 have it."""
+    stand_in: Annotated[StandInSummary | None, _OMITTED_IF_EMPTY] = None
+    stand_in_coverage: Annotated[StandInCoverage | None, _OMITTED_IF_EMPTY] = None
 
     @property
     def participant_ids(self) -> set[str]:

@@ -200,6 +200,10 @@ def build_report(
             for group in publication.local_buffers
         ],
         "is_direction_dropped": record.is_direction_dropped,
+        "stand_in": {"base_version": stand_in.base_version, "member_ids": list(stand_in.member_ids)}
+        if (stand_in := publication.stand_in)
+        else None,
+        "stand_in_coverage": publication.stand_in_coverage,
     }
 
 

@@ -156,4 +156,8 @@ def anonymize_report(report: Report, member_id: str) -> Report:
             if member_id in group["member_ids"]
         ],
         "is_direction_dropped": report["is_direction_dropped"],
+        "stand_in": {**stand_in, "member_ids": keep_own_id(stand_in["member_ids"])}
+        if (stand_in := report["stand_in"])
+        else None,
+        "stand_in_coverage": report["stand_in_coverage"],
     }

@@ -26,6 +26,7 @@ from layerfair.server.api import (
     openapi,
     releases,
     reports,
+    stand_ins,
     status,
     updates,
 )
@@ -61,6 +62,7 @@ API_MODULES = (
     updates,
     reports,
     releases,
+    stand_ins,
     status,
     admin,
     admin_backups,

@@ -4,7 +4,7 @@ import asyncio
 import time
 from dataclasses import replace
 
-from layerfair._support.concurrency import gather_or_cancel, repeat_forever
+from layerfair._support.concurrency import gather_or_cancel, repeat_forever, run_until_failure
 from layerfair._support.task_failures import NextWork, TaskFailures
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
@@ -19,6 +19,7 @@ from layerfair.rounds.records import Published, find_record
 from layerfair.rounds.releases.records import get_releases
 from layerfair.rpc import PeerClient, ServerHealth
 from layerfair.server.model_context import ModelContext
+from layerfair.server.stand_in_worker import supervise_stand_in_worker
 from layerfair.storage.catalog import OBJECT_PREFIX
 from layerfair.storage.reader import ObjectLostError
 
@@ -67,7 +68,9 @@ class ModelTasks:
             term, context.lookup, self._pool, self._attempts, self._ages
         )
         try:
-            await coordinator.run(self._task_failures)
+            await run_until_failure(
+                coordinator.run(self._task_failures), supervise_stand_in_worker(context)
+            )
         finally:
             if self._coordinator is coordinator:  # The next term may have started already.
                 self._coordinator = None

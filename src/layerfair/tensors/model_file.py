@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from layerfair._support.files import stage_file
 from layerfair.errors import InvalidModelError
+from layerfair.protocol.stand_in_tasks import PROGRAM_METADATA_KEY
 from layerfair.tensors.grouping import build_schema, find_tie_conflict, list_tied_groups
 from layerfair.tensors.header import (
     LENGTH_PREFIX_BYTES,
@@ -231,6 +232,9 @@ def import_weights(
         header_keys = (LAYERS_METADATA_KEY, BUFFERS_METADATA_KEY)
         listed = {key: described.get(key, "[]") for key in header_keys}
         schema = replace(schema, header_metadata=schema.header_metadata | listed)
+    if program := metadata.get(PROGRAM_METADATA_KEY):
+        programs = {PROGRAM_METADATA_KEY: program}
+        schema = replace(schema, header_metadata=schema.header_metadata | programs)
     needs_format = get_model_header(schema).metadata and not is_exported(metadata)
     if needs_format or FORMAT_METADATA.items() <= metadata.items():
         schema = replace(schema, header_metadata=schema.header_metadata | FORMAT_METADATA)

@@ -1,6 +1,7 @@
 """Join a federation with a PyTorch module. See docs/members.md."""
 
 from layerfair.torch.evaluation import evaluate_classifier
+from layerfair.torch.initial_model import save_initial_model
 from layerfair.torch.member import (
     iterate_rounds,
     load_best_model,
@@ -9,7 +10,7 @@ from layerfair.torch.member import (
     run_member,
 )
 from layerfair.torch.recorded_update import record_update
-from layerfair.torch.state_dict import save_initial_model
+from layerfair.torch.worker.remote import run_worker
 
 __all__ = [
     "evaluate_classifier",
@@ -19,5 +20,6 @@ __all__ = [
     "load_released_model",
     "record_update",
     "run_member",
+    "run_worker",
     "save_initial_model",
 ]

@@ -12,7 +12,7 @@ from torch import nn
 from layerfair.torch.output_ranges import ROUNDING_TOLERANCE, OutputKind, classify_output
 from layerfair.torch.state_dict import unwrap_module
 
-_LABEL_KEYS = ("labels", "label", "targets", "target", "y")
+LABEL_KEYS = ("labels", "label", "targets", "target", "y")
 _IGNORED_LABEL = -100  # The default ignore_index of PyTorch and Hugging Face.
 _PREDICT_HINT = "pass predict=lambda model, batch: (logits, labels)"
 # Inspection takes longer than a small model's batch.
@@ -184,13 +184,13 @@ def _split_mapping(
     batch: Mapping[str, Any], signature: inspect.FullArgSpec
 ) -> tuple[Sequence[Any], Mapping[str, Any], Any]:
     """Return the positional arguments of `forward`, its keyword arguments, and the labels."""
-    label_keys = [key for key in _LABEL_KEYS if key in batch]
+    label_keys = [key for key in LABEL_KEYS if key in batch]
     inputs = {key: value for key, value in batch.items() if key not in label_keys}
     names = signature.args + signature.kwonlyargs
     keywords = {key: value for key, value in inputs.items() if signature.varkw or key in names}
     if len(label_keys) != 1 or not (keywords or len(inputs) == 1):
         raise ValueError(
-            f"a batch has the keys {list(batch)}, expected one of {_LABEL_KEYS} and the "
+            f"a batch has the keys {list(batch)}, expected one of {LABEL_KEYS} and the "
             f"parameters of forward; {_PREDICT_HINT}"
         )
     return () if keywords else list(inputs.values()), keywords, batch[label_keys[0]]

@@ -20,6 +20,7 @@ from layerfair.client import Model
 from layerfair.client.buffers import copy_weights
 from layerfair.client.file_checksums import CHECKSUM_PLACEHOLDER, verify_checksum, write_checksum
 from layerfair.client.local_model import TrainingCancelledError
+from layerfair.client.releases import Release
 from layerfair.client.staged_tensors import LOCAL_FILE_NAME, STAGED_FILE_NAME
 from layerfair.client.state import translate_write_errors
 from layerfair.client.update_builder import Arrays, UpdateBuilder
@@ -29,6 +30,8 @@ from layerfair.tensors import Weights, check_delta_layout
 from layerfair.tensors.deltas import DivergedUpdateError
 from layerfair.tensors.grouping import find_matches, match_names
 from layerfair.tensors.model_file import view_weights, write_model
+from layerfair.tensors.reference_file import Inputs, Reference
+from layerfair.torch.input_sampler import InputSampler
 from layerfair.torch.merged_tensors import find_rounded_names
 from layerfair.torch.modes import (
     has_evaluating_override,
@@ -43,6 +46,7 @@ from layerfair.torch.recorder import (
     has_any_parameter,
     has_private_parameter,
 )
+from layerfair.torch.references import build_module_reference
 from layerfair.torch.state_dict import (
     convert_to_array,
     find_parameters,
@@ -270,6 +274,7 @@ class TorchModel:
         self._optimizers: WeakSet[Optimizer] = WeakSet()
         self._builder = UpdateBuilder()
         self._recorder: GradientRecorder | None = None
+        self.sampler: InputSampler | None = None
         self._is_cancelled = self._has_private_step = False
         self.is_sender = self.starts_from_published = True
         self.on_unsaved_tensors: Callable[[set[str]], None] = lambda names: None
@@ -368,6 +373,19 @@ class TorchModel:
     def commit_training(self) -> None:
         self._local_weights = self.state.get_local_weights()
 
+    def build_reference(self, release: Release, is_classifier: bool) -> Reference | None:
+        if self.sampler is None or not self.sampler.has_observed_training:
+            return None
+        rows, weights = self.sampler.get_rows(), dict(release.published_weights)
+        reference = self.run_release(rows, weights, release.number, is_classifier)
+        self.sampler.clear_rows()
+        return reference
+
+    def run_release(
+        self, rows: Inputs, weights: Arrays, release_number: int, is_classifier: bool
+    ) -> Reference:
+        return build_module_reference(self.state, rows, weights, release_number, is_classifier)
+
     def has_privacy_budget(self) -> bool:
         return self._has_private_step or has_private_parameter(self.state.module.parameters())
 
@@ -416,6 +434,9 @@ class TorchModel:
 
         with (
             watch_optimizers(track_optimizer),
+            self.sampler.sample_calls()
+            if self.sampler and not self.has_privacy_budget()
+            else nullcontext(),
             self._recorder.record_steps() if self._recorder else nullcontext(),
         ):
             yield

@@ -20,6 +20,7 @@ from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights
 from layerfair.torch.distributed import DistributedModel
+from layerfair.torch.input_sampler import InputSampler
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.lost_tensors import warn_of_lost_tensors
 
@@ -131,6 +132,12 @@ def _generate_rounds(
     else:
         local_model = TorchModel(state, partial(evaluate, model))
         versions = run_loop(local_model)
+    if (
+        local_model.is_sender
+        and options.get("send_reference", True)
+        and not options.get("add_noise")
+    ):
+        local_model.sampler = InputSampler(model)
     local_model.starts_from_published = initial_source == "published"
     local_model.on_unsaved_tensors = partial(
         warn_of_lost_tensors, kit_directory, options.get("state_directory")

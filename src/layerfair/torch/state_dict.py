@@ -1,12 +1,9 @@
 """Convert between a module's state_dict and arrays with wrapper-independent names."""
 
-import json
 import re
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from itertools import chain
-from os import PathLike
-from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
@@ -18,73 +15,15 @@ from torch import nn
 from layerfair.client.buffers import copy_weights
 from layerfair.errors import InvalidModelError
 from layerfair.tensors.grouping import match_names
-from layerfair.tensors.model_file import (
-    BUFFERS_METADATA_KEY,
-    FORMAT_METADATA,
-    FROZEN_METADATA_KEY,
-    TIED_METADATA_KEY,
-    write_model,
-)
 from layerfair.tensors.schema import DTYPE_BY_CODE
 from layerfair.torch.checksums import compute_checksum, get_layout, view_as_array
-from layerfair.torch.modes import find_unfrozen_ids, use_training_mode
+from layerfair.torch.modes import use_training_mode
 
 # torch.compile and Opacus insert these components into the names of the module that they wrap.
 _WRAPPER_COMPONENT = re.compile(r"(?<![^.])(_orig_mod|_module)\.")
 _WRAPPED_MODULE_NAMES = ("module", "_module", "_orig_mod")
 _SHARDED_CLASS_NAMES = {"DTensor", "FSDPModule", "FlatParameter", "FullyShardedDataParallel"}
 _SUPPORTED_DTYPES = {getattr(torch, dtype.name) for dtype in DTYPE_BY_CODE.values()}
-
-
-def save_initial_model(
-    model: nn.Module,
-    path: str | PathLike[str],
-    *,
-    local_tensors: Sequence[str] = (),
-    frozen: Sequence[str] | None = None,
-) -> None:
-    """Write the file for `layerfair init --model`, with tied, frozen and buffer tensors marked.
-
-    Both options are glob patterns. `local_tensors` are left out of the file. `frozen` defaults to
-    the parameters with `requires_grad=False`; non-finite buffers are always frozen.
-    """
-    unfrozen_ids = find_unfrozen_ids(model)
-    with use_training_mode(model):
-        _write_initial_model(model, Path(path), local_tensors, frozen, unfrozen_ids)
-
-
-def _write_initial_model(
-    model: nn.Module,
-    path: Path,
-    local_tensors: Sequence[str],
-    frozen: Sequence[str] | None,
-    unfrozen_ids: set[int],
-) -> None:
-    tensors = get_tensors(model)
-    _check_parameters_identified(model, tensors)
-    local_names = match_local_names(tensors, local_tensors)
-    tensors = {name: tensor for name, tensor in tensors.items() if name not in local_names}
-    weights = {name: convert_to_array(name, tensor) for name, tensor in tensors.items()}
-    parameters = find_parameters(model, tensors)
-    buffer_names = tensors.keys() - parameters.keys()
-    if frozen is None:
-        frozen = [
-            n for n, p in parameters.items() if not (p.requires_grad or id(p) in unfrozen_ids)
-        ]
-    constant_names = {name for name in buffer_names if not np.isfinite(weights[name]).all()}
-    frozen_names, tied_names = (
-        match_names(tensors, frozen) | constant_names,
-        find_tied_names(tensors),
-    )
-    for names in tied_names:
-        if frozen_names.isdisjoint(names):
-            _check_same_order(tensors, names)
-    metadata = FORMAT_METADATA | {
-        TIED_METADATA_KEY: json.dumps(tied_names),
-        BUFFERS_METADATA_KEY: json.dumps(sorted(buffer_names)),
-        FROZEN_METADATA_KEY: json.dumps(sorted(frozen_names)),
-    }
-    write_model(weights, path, metadata)
 
 
 def unwrap_module(module: nn.Module) -> nn.Module:
@@ -108,7 +47,7 @@ def get_tensors(module: nn.Module) -> dict[str, torch.Tensor]:
     return {normalize_name(n): value for n, value in state.items() if torch.is_tensor(value)}
 
 
-def _get_buffer_names(module: nn.Module) -> set[str]:
+def get_buffer_names(module: nn.Module) -> set[str]:
     buffers = unwrap_module(module).named_buffers(remove_duplicate=False)
     return {normalize_name(name) for name, _ in buffers}
 
@@ -123,7 +62,7 @@ def find_parameters(
     named_parameters = unwrap_module(module).named_parameters(remove_duplicate=False)
     by_name = {normalize_name(name): parameter for name, parameter in named_parameters}
     by_layout = {get_layout(p): p for p in by_name.values() if _has_address(p)}
-    buffer_names, parameters = _get_buffer_names(module), dict[str, torch.Tensor]()
+    buffer_names, parameters = get_buffer_names(module), dict[str, torch.Tensor]()
     for name, tensor in tensors.items():
         if isinstance(tensor, nn.Parameter) or by_name.get(name) is tensor:
             parameters[name] = tensor
@@ -136,19 +75,6 @@ def find_parameters(
 
 def _has_address(tensor: torch.Tensor) -> bool:
     return tensor.layout == torch.strided and tensor.numel() > 0
-
-
-def _check_parameters_identified(module: nn.Module, tensors: Mapping[str, torch.Tensor]) -> None:
-    """Raise InvalidModelError if a supposed buffer may be a renamed copy of a parameter."""
-    parameters = find_parameters(module, tensors)
-    found_ids = set(map(id, parameters.values()))
-    sizes = {p.numel() for p in module.parameters() if p.requires_grad and id(p) not in found_ids}
-    for name in sorted(tensors.keys() - parameters.keys() - _get_buffer_names(module)):
-        if tensors[name].numel() in sizes:
-            raise InvalidModelError(
-                f"cannot determine whether {name!r} is a parameter or a buffer; the module's "
-                "state_dict must keep either the name or the memory of each parameter"
-            )
 
 
 def _check_unsharded(module: nn.Module) -> None:
@@ -201,16 +127,6 @@ def find_tied_names(tensors: Mapping[str, torch.Tensor]) -> list[list[str]]:
         if _has_address(tensor):
             names_by_address[tensor.device, tensor.data_ptr(), tensor.numel()].append(name)
     return [names for names in names_by_address.values() if len(names) > 1]
-
-
-def _check_same_order(tensors: Mapping[str, torch.Tensor], names: Sequence[str]) -> None:
-    """Rounding separates tied tensors whose values are in different orders."""
-    group = [tensors[name] for name in names]
-    if len({None if t.is_contiguous() else (t.shape, t.stride()) for t in group}) > 1:
-        raise InvalidModelError(
-            f"tensors {names} share memory with different strides, and would not stay identical; "
-            "register one of them, and transpose it in the forward pass"
-        )
 
 
 def match_local_names(tensors: Mapping[str, torch.Tensor], patterns: Sequence[str]) -> set[str]:

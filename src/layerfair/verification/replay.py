@@ -170,6 +170,11 @@ def _replay_round(
     aggregator.settings = replace(
         aggregator.settings, strategy=report["strategy"], **report["policy_settings"]
     )
+    if report.get("stand_in"):
+        raise _ReplayError(
+            "replay.weights",
+            f"round {report['version']} applies a stand-in, but no member has sent a reference",
+        )
     result = aggregator.aggregate(
         updates,
         {member_id: Evaluation(**values) for member_id, values in report["evaluations"].items()},

@@ -15,6 +15,7 @@ from layerfair.errors import (
 )
 from layerfair.protocol.credentials import CredentialRole
 from layerfair.protocol.kit import hash_credential
+from layerfair.protocol.stand_in_tasks import REFERENCES_PATH, RESULT_PATH, TASK_PATH
 from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.final_seal import FinalSealError
 from layerfair.rounds.members import Caller, authenticate
@@ -32,8 +33,8 @@ _RECHECK_SECONDS = 2.0
 _MAX_UNCHECKED_SECONDS = 20.0
 # By credential hash, the result of its latest authentication in this process. It grants no access.
 _known_callers: dict[str, Caller] = {}
-# No model is listed: the difference between two versions can reveal a member's update.
-_READ_ONLY_ROUTES: dict[CredentialRole, set[str]] = {
+# An auditor gets no model: the difference between two versions can reveal a member's update.
+_RESTRICTED_ROUTES: dict[CredentialRole, set[str]] = {
     "auditor": {
         "GET /metrics",
         "GET /v1/status",
@@ -51,6 +52,13 @@ _READ_ONLY_ROUTES: dict[CredentialRole, set[str]] = {
         "GET /v1/admin/versions",
     },
     "metrics": {"GET /metrics"},
+    "worker": {
+        "GET /v1/status",
+        "GET /v1/model",
+        f"GET {TASK_PATH}",
+        f"POST {REFERENCES_PATH}",
+        f"PUT {RESULT_PATH}",
+    },
 }
 
 
@@ -141,7 +149,7 @@ def _check_permission(caller: Caller, method: str, path: str) -> None:
     if (credential := caller.named_credential) is None:
         if path.startswith(("/v1/admin", "/metrics")):
             raise RequestError("forbidden", "this endpoint needs the administrator's credential")
-    elif credential.role not in ("administrator", *list_read_only_roles(f"{method} {path}")):
+    elif credential.role not in ("administrator", *list_restricted_roles(f"{method} {path}")):
         raise RequestError(
             "forbidden",
             f"credential {credential.name!r} has the role {credential.role}, "
@@ -149,8 +157,8 @@ def _check_permission(caller: Caller, method: str, path: str) -> None:
         )
 
 
-def list_read_only_roles(route: str) -> list[CredentialRole]:
-    return [role for role, routes in _READ_ONLY_ROUTES.items() if route in routes]
+def list_restricted_roles(route: str) -> list[CredentialRole]:
+    return [role for role, routes in _RESTRICTED_ROUTES.items() if route in routes]
 
 
 def get_origin(request: web.Request, request_id: str) -> Origin:

@@ -14,6 +14,7 @@ from prometheus_client.core import (
 )
 from prometheus_client.utils import floatToGoString
 
+from layerfair.protocol.stand_in_coverage import MISSING_REASON_DESCRIPTIONS
 from layerfair.protocol.status import ProblemCode, Status
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
@@ -78,6 +79,13 @@ def _list_round_metrics(status: Status, published: Published) -> Iterator[Metric
     yield _create_gauge("paused", "1 while training is paused.", settings["paused"])
     has_rollback = status.pending_rollback is not None
     yield _create_gauge("rollback_pending", "1 until a rollback is published.", has_rollback)
+    missing_counts = status.stand_in_coverage["missing_counts"] if status.stand_in_coverage else {}
+    yield _create_labelled_gauge(
+        "members_without_stand_in",
+        "Long-absent members that had no stand-in in the last round.",
+        "reason",
+        {reason: missing_counts.get(reason, 0) for reason in MISSING_REASON_DESCRIPTIONS},
+    )
     yield _create_gauge("round_seconds", "The round_seconds setting.", settings["round_seconds"])
     yield _create_gauge(
         "published_timestamp_seconds",

@@ -11,7 +11,7 @@ from typing import Any
 from aiohttp import web
 
 from layerfair.protocol.problems import STATUS_BY_CODE, ErrorCode
-from layerfair.server.api.access import list_read_only_roles
+from layerfair.server.api.access import list_restricted_roles
 from layerfair.server.api.openapi_operations import OPERATIONS, PATH_PARAMETERS, Content, Operation
 from layerfair.server.api.openapi_schemas import SCHEMAS, refer_to
 
@@ -77,8 +77,8 @@ def _describe_operation(operation: Operation) -> dict[str, Any]:
         "parameters": parameters,
         "responses": responses | _describe_errors(operation),
     }
-    if roles := list_read_only_roles(operation.route):
-        description["description"] = f"Read-only roles that may call it: {', '.join(roles)}."
+    if roles := list_restricted_roles(operation.route):
+        description["description"] = f"Restricted roles that may call it: {', '.join(roles)}."
     if operation.body:
         description["requestBody"] = {"required": True} | _describe_content(operation.body)
     return description
@@ -104,7 +104,7 @@ def build_description() -> dict[str, Any]:
             "title": "layerfair",
             "version": "1",
             "description": "Every server answers every request. A tag names who may call. "
-            "A read-only credential may call only the operations that name its role.",
+            "A credential with a restricted role may call only the operations that name its role.",
         },
         "paths": dict(paths),
         "components": {

@@ -13,6 +13,14 @@ from layerfair.protocol.release_headers import (
     RELEASE_DIGEST_HEADER,
     RELEASE_HEADER,
 )
+from layerfair.protocol.stand_in_tasks import (
+    MAX_REFERENCE_COUNT,
+    REFERENCES_PATH,
+    RESULT_PATH,
+    RESULT_SIZE_HEADER,
+    TASK_PATH,
+    UPDATE_PATH,
+)
 from layerfair.protocol.update_ids import MAX_UPDATE_ID_LENGTH
 from layerfair.protocol.uploads import OFFSET_HEADER, PREFIX_DIGEST_HEADER
 from layerfair.server.api.admin import MAX_AUDIT_ENTRY_COUNT
@@ -31,6 +39,7 @@ from layerfair.server.api.openapi_schemas import (
     refer_to,
 )
 from layerfair.server.api.reports import MAX_SUMMARY_COUNT, REPORT_FORMATS
+from layerfair.server.api.stand_ins import MAX_TASK_WAIT_SECONDS
 
 Content = Mapping[str, Schema]
 """Schemas by media type."""
@@ -431,4 +440,49 @@ _ADMINISTRATOR_OPERATIONS = (
     ),
 )  # fmt: skip
 
-OPERATIONS = _MEMBER_OPERATIONS + _RELEASE_OPERATIONS + _ADMINISTRATOR_OPERATIONS
+_STAND_IN_OPERATIONS = (
+    Operation(
+        "PUT /v1/reference", "putReference", "member",
+        "Send input quantiles and a release's outputs, for a stand-in during a long absence",
+        _NO_CONTENT, ["invalid_update", "conflict", "length_required", "insufficient_storage"],
+        body=_BINARY,
+    ),
+    Operation(
+        "DELETE /v1/reference", "deleteReference", "member", "Delete the caller's reference",
+        _NO_CONTENT,
+    ),
+    Operation(
+        f"GET {TASK_PATH}", "getStandInTask", "administrator",
+        "Get the stand-in update to compute, or 204 if none is due",
+        {200: _as_json("StandInTask"), 204: {}}, [],
+        [
+            Parameter(
+                "query", "wait", NUMBER | {"minimum": 0, "maximum": MAX_TASK_WAIT_SECONDS},
+                "Seconds to wait for a task.",
+            ),
+        ],
+    ),
+    Operation(
+        f"POST {REFERENCES_PATH}", "listReferences", "administrator",
+        "Get the files of those of the members that have a reference, in base64",
+        {200: _as_json(create_object({"references": create_map(STRING)}))},
+        body=_as_json(create_object(
+            {"member_ids": create_array(STRING) | {"minItems": 1, "maxItems": MAX_REFERENCE_COUNT}}
+        )),
+    ),
+    Operation(
+        f"GET {UPDATE_PATH}", "getStandInUpdate", "administrator",
+        "Download the decoded stand-in update on a recent version, for a replay",
+        {200: _BINARY}, ["not_found"],
+    ),
+    Operation(
+        f"PUT {RESULT_PATH}", "putStandInResult", "administrator",
+        "Send a StandInResult as JSON, followed by its update file; a version's first one stands",
+        _NO_CONTENT, ["invalid_update", "conflict", "length_required", "insufficient_storage"],
+        [Parameter("header", RESULT_SIZE_HEADER, COUNT, "The bytes of the JSON.", True)], _BINARY,
+    ),
+)  # fmt: skip
+
+OPERATIONS = (
+    _MEMBER_OPERATIONS + _RELEASE_OPERATIONS + _ADMINISTRATOR_OPERATIONS + _STAND_IN_OPERATIONS
+)

@@ -17,6 +17,7 @@ from layerfair.protocol.releases import (
     ReleaseSummary,
 )
 from layerfair.protocol.report import Count, ListedSummary, Report
+from layerfair.protocol.stand_in_tasks import StandInResult, StandInTask
 from layerfair.protocol.status import Status
 from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.member_settings import NAME_PATTERN
@@ -91,6 +92,8 @@ SCHEMAS: dict[str, Schema] = {
         AuditEntry,
         Manifest,
         NamedCredential,
+        StandInTask,
+        StandInResult,
         documents.AdministratorCredential,
         documents.Enrollment,
         documents.ListedMember,

@@ -59,20 +59,25 @@ def parse_json_object(name: str, text: str | bytes | None) -> dict[str, Any]:
     return document
 
 
-async def read_json_object(request: web.Request) -> dict[str, Any]:
+async def read_body(request: web.Request, max_size: int) -> bytes:
     # aiohttp does not report broken chunk framing to a handler, which would wait for the timeout.
     if request.body_exists and request.content_length is None:
-        raise RequestError("length_required", "a JSON body needs a Content-Length header")
-    if (request.content_length or 0) > MAX_JSON_BYTES:
+        raise RequestError("length_required", "a body needs a Content-Length header")
+    if (request.content_length or 0) > max_size:
         raise RequestError(
             "body_too_large",
-            f"the body has {request.content_length} bytes; the limit is {MAX_JSON_BYTES}",
+            f"the body has {request.content_length} bytes; the limit is {max_size}",
         )
+    # Only `request.read` keeps the body for a second call, and it has the application's limit.
+    read = request.read if max_size <= MAX_JSON_BYTES else request.content.read
     try:
-        body = await asyncio.wait_for(request.read(), BODY_TIMEOUT_SECONDS)
+        return await asyncio.wait_for(read(), BODY_TIMEOUT_SECONDS)
     except TimeoutError:
         raise RequestError("request_timeout", "the body did not arrive in time") from None
-    return parse_json_object("the body", body)
+
+
+async def read_json_object(request: web.Request) -> dict[str, Any]:
+    return parse_json_object("the body", await read_body(request, MAX_JSON_BYTES))
 
 
 def parse_evaluation(member_id: str, version: int, document: dict[str, Any]) -> BoundEvaluation:

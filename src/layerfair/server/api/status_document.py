@@ -16,6 +16,7 @@ from layerfair.rounds.members import MEMBER_COUNT_RANGES, count_members
 from layerfair.rounds.records import find_record, get_archive
 from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.settings_agreement import AGREEMENT_KEYS, describe_differing_files
+from layerfair.rounds.stand_ins import get_stand_in_state
 from layerfair.rpc import ServerHealth
 from layerfair.server.api.server_states import list_server_statuses
 from layerfair.server.health import WRITE_FAILED_DETAIL
@@ -29,6 +30,7 @@ STATUS_RANGES = (
     keys.MOVE,
     keys.ABANDONED_SERIALS,
     keys.ARCHIVE,
+    keys.STAND_IN_STATE,
     keys.build_range(keys.REFUSALS, count_only=True),
     *MEMBER_COUNT_RANGES,
     *AGREEMENT_KEYS,
@@ -127,6 +129,7 @@ def build_status(
         is_accepting_updates=not (storage_reasons or state.is_sealed or state.is_suspended),
         failed_attempt_count=failed_attempt_count,
         blocked_layer_count=state.published.blocked_layer_count,
+        stand_in_coverage=get_stand_in_state(snapshot).coverage,
         member_id=None,
         member_count=count_members(snapshot),
         refused_member_count=snapshot.count(keys.REFUSALS) if is_administrator else None,

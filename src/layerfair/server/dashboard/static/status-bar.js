@@ -12,7 +12,26 @@ const MOVE_DESCRIPTIONS = {
   activated: "The deployment has moved, and this server only forwards requests.",
 };
 
-function renderDeploymentNotice({ move, lost_rounds: lostRounds }) {
+// "similar_member_attends" is not listed, because such a member needs no stand-in.
+const MISSING_STAND_IN_CAUSES = {
+  no_reference: "no reference was sent, or its release was rolled back",
+  no_program: "no worker runs, and the model file has no program",
+  no_pytorch: "no worker runs, and the coordinator lacks PyTorch",
+  worker_late: "the worker has not finished in time",
+  worker_failed: "the worker cannot run the model on the reference",
+};
+
+function describeMissingStandIns(coverage) {
+  return Object.entries(coverage?.missing_counts ?? {})
+    .filter(([reason]) => reason in MISSING_STAND_IN_CAUSES)
+    .map(
+      ([reason, count]) =>
+        `No stand-in protects ${formatCount(count, "long-absent member")}: ` +
+        `${MISSING_STAND_IN_CAUSES[reason]}.`,
+    );
+}
+
+function renderDeploymentNotice({ move, lost_rounds: lostRounds, stand_in_coverage: coverage }) {
   const formatRange = ([first, last]) => (first === last ? first : `${first} to ${last}`);
   const paragraphs = [
     MOVE_DESCRIPTIONS[move?.state] && [
@@ -21,6 +40,7 @@ function renderDeploymentNotice({ move, lost_rounds: lostRounds }) {
     ],
     lostRounds.length > 0 &&
       `Reports of rounds ${lostRounds.map(formatRange).join(", ")} are lost: disks were damaged.`,
+    ...describeMissingStandIns(coverage),
   ].filter(Boolean);
   getElement("deployment-notice").hidden = paragraphs.length === 0;
   updateChildren(
@@ -54,6 +74,11 @@ export function renderStatus({ status, updatedAt, reports }) {
     status.servers.some(hasSettingsMismatch) && createBadge("Settings differ", "orange"),
     status.blocked_layer_count > 0 &&
       createBadge(`${formatCount(status.blocked_layer_count, "layer")} blocked`, "red"),
+    status.stand_in_coverage?.represented_member_count > 0 &&
+      createBadge(
+        `Stand-in for ${formatCount(status.stand_in_coverage.represented_member_count, "member")}`,
+        "gray",
+      ),
     status.releases.is_stalled && createBadge("Releases stalled", "orange"),
     status.settings.paused && createBadge("Paused", "orange"),
     createElement("strong", {}, capitalizeText(status.waiting_reason)),

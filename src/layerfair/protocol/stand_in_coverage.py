@@ -1,0 +1,48 @@
+"""Which overdue members a round's stand-in update represented, and why the others had none."""
+
+from typing import Literal
+
+from typing_extensions import TypedDict  # pydantic needs this one before Python 3.12.
+
+from layerfair._support.text import format_count
+
+MissingReason = Literal[
+    "similar_member_attends",
+    "no_reference",
+    "no_program",
+    "no_pytorch",
+    "worker_late",
+    "worker_failed",
+]
+MISSING_REASON_DESCRIPTIONS: dict[MissingReason, str] = {
+    "similar_member_attends": "a member with similar inputs attends, so none is needed",
+    "no_reference": "the member has sent no reference, or its release was rolled back",
+    "no_program": "no worker runs, as the model file has no program; run `layerfair worker`",
+    "no_pytorch": "no worker runs, as the coordinator lacks PyTorch; install layerfair[torch]",
+    "worker_late": "the worker has not finished in time; see the coordinator's log",
+    "worker_failed": "the worker cannot run the model on the member's reference; see its log",
+}
+
+
+class StandInCoverage(TypedDict):
+    """The members that had been absent for long in a round, and how many had a stand-in.
+
+    `missing_counts` counts the others by reason. `step_share` is the stand-in's largest share of a
+    layer's step, and is part of that layer's `history_share`.
+    """
+
+    overdue_member_count: int
+    represented_member_count: int
+    missing_counts: dict[MissingReason, int]
+    step_share: float
+
+
+def describe_coverage(coverage: StandInCoverage) -> str:
+    """Return a sentence, and an indented line for each reason."""
+    members = format_count(coverage["overdue_member_count"], "long-absent member")
+    lines = [f"A stand-in represented {coverage['represented_member_count']} of {members}."]
+    lines += [
+        f"  {count} without one: {MISSING_REASON_DESCRIPTIONS.get(reason, reason)}."
+        for reason, count in coverage["missing_counts"].items()
+    ]
+    return "\n".join(lines)

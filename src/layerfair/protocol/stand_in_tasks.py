@@ -1,0 +1,41 @@
+"""The documents that the servers exchange with a stand-in worker."""
+
+from dataclasses import dataclass
+
+from layerfair.protocol.stand_in import StandInRequest, StandInSummary
+
+TASK_PATH = "/v1/admin/stand-in/task"
+REFERENCES_PATH = "/v1/admin/stand-in/references"
+RESULT_PATH = "/v1/admin/stand-in/result"
+UPDATE_PATH = "/v1/admin/stand-in/updates/{version}"
+# The body of a result starts with a `StandInResult` of this many bytes. An update file follows.
+RESULT_SIZE_HEADER = "Layerfair-Result-Size"
+MAX_REFERENCE_COUNT = 64
+# In the header of the initial model and of every version: the text of `torch.program.Program`.
+PROGRAM_METADATA_KEY = "layerfair.program"
+
+
+@dataclass(frozen=True)
+class StandInTask:
+    """The stand-in update that the latest version lacks."""
+
+    request: StandInRequest
+    digest: str
+    """Of the version of `request`."""
+    reference_ids: dict[str, str]
+    """By member that has a reference, a value that changes whenever the reference does."""
+    revocation_token: int
+    """Changes whenever a reference is withdrawn, which invalidates the task."""
+
+
+@dataclass(frozen=True)
+class StandInResult:
+    """The answer to a task. An update file accompanies it if `summary` lists a member."""
+
+    summary: StandInSummary
+    digest: str
+    revocation_token: int
+    similar_member_ids: tuple[str, ...] = ()
+    """The overdue members that need no stand-in, because a similar member attends."""
+    failed_member_ids: tuple[str, ...] = ()
+    """The overdue members whose reference the worker could not read or run the model on."""

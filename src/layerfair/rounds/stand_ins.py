@@ -1,0 +1,83 @@
+"""The stored references of members and results of stand-in workers, with no I/O.
+
+Only a publication or a revocation deletes a result, and both end the attempts that could read its
+row. A worker therefore never causes the collection of a row that a round is reading.
+"""
+
+from dataclasses import dataclass
+
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.protocol.stand_in import StandInSummary
+from layerfair.protocol.stand_in_coverage import StandInCoverage
+from layerfair.protocol.stand_in_tasks import StandInResult
+from layerfair.rounds import keys
+from layerfair.rounds.records import find_record, list_records
+from layerfair.storage.layout import ObjectReference
+
+REFERENCE_RANGE = keys.build_range(keys.REFERENCES)
+RESULT_RANGE = keys.build_range(keys.STAND_IN_RESULTS)
+
+
+@dataclass(frozen=True)
+class StoredReference:
+    file: ObjectReference
+    release_number: int
+    release_version: int
+    received_version: int
+    """The published version when the file arrived."""
+
+
+@dataclass(frozen=True)
+class StoredResult:
+    result: StandInResult
+    row: ObjectReference | None
+
+
+@dataclass(frozen=True)
+class StandInRow:
+    summary: StandInSummary
+    reference: ObjectReference
+
+
+@dataclass(frozen=True)
+class StandInState:
+    """Written by each publication, while any member is overdue."""
+
+    is_due: bool = False
+    """Whether an overdue member has a reference, so that the published version needs a result."""
+    coverage: StandInCoverage | None = None
+
+
+def get_stand_in_state(snapshot: Snapshot) -> StandInState:
+    return find_record(snapshot, keys.STAND_IN_STATE, StandInState) or StandInState()
+
+
+def find_newest_result(snapshot: Snapshot) -> StoredResult | None:
+    entries = snapshot.list(keys.STAND_IN_RESULTS)
+    return decode_json(StoredResult, entries[-1].value) if entries else None
+
+
+def get_references(snapshot: Snapshot) -> dict[str, StoredReference]:
+    return {
+        keys.parse_last_part(entry.key): decode_json(StoredReference, entry.value)
+        for entry in snapshot.list(keys.REFERENCES)
+    }
+
+
+def find_newest_row(snapshot: Snapshot) -> StandInRow | None:
+    stored = find_newest_result(snapshot)
+    return StandInRow(stored.result.summary, stored.row) if stored and stored.row else None
+
+
+def list_stand_in_objects(snapshot: Snapshot) -> list[ObjectReference | None]:
+    return [
+        *(stored.file for stored in get_references(snapshot).values()),
+        *(stored.row for stored in list_records(snapshot, keys.STAND_IN_RESULTS, StoredResult)),
+    ]
+
+
+def withdraw_reference(member_id: str) -> Transaction:
+    """Delete the member's reference, and fail the tasks that may have read it."""
+    deletes = [keys.build_key(keys.REFERENCES, member_id)]
+    return Transaction(puts={keys.STAND_IN_REVOCATION: encode_json(True)}, deletes=deletes)

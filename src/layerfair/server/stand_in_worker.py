@@ -1,0 +1,122 @@
+"""The stand-in worker that the coordinator runs, if the model file has a program."""
+
+import asyncio
+import logging
+import os
+from functools import partial
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from layerfair._support.channel import Channel
+from layerfair._support.concurrency import repeat_forever
+from layerfair._support.cpus import count_usable_cpus
+from layerfair.client.download import Model, view_model
+from layerfair.config import ServerConfig
+from layerfair.coordinator.stand_ins import find_worker_obstacle
+from layerfair.errors import InvalidModelError, RequestError, UnavailableError
+from layerfair.metadata import RECHECK_SECONDS
+from layerfair.processes.supervision import SupervisedWorker
+from layerfair.protocol.stand_in import StandInSummary
+from layerfair.protocol.stand_in_tasks import StandInResult, StandInTask
+from layerfair.rounds.records import Published
+from layerfair.rpc import PeerTable
+from layerfair.server import stand_in_store
+from layerfair.server.model_context import ModelContext, open_model_context
+from layerfair.server.node import open_node
+from layerfair.tensors import ModelSchema
+
+if TYPE_CHECKING:
+    from layerfair.torch.worker.solver import TaskSolver
+
+logger = logging.getLogger(__name__)
+
+_RETRY_SECONDS = 0.2
+# The import of PyTorch and the computation run in a thread, and do not block the event loop.
+_MAX_BLOCKED_CPU_SECONDS = 60.0
+_NICENESS = 10
+
+
+async def supervise_stand_in_worker(context: ModelContext) -> None:
+    """Run until cancelled. The process starts when the first result is due."""
+    if find_worker_obstacle(context.schema):
+        await asyncio.Event().wait()
+    while True:
+        try:
+            if await stand_in_store.wait_until_due(context, RECHECK_SECONDS):
+                break
+        except UnavailableError:
+            await asyncio.sleep(_RETRY_SECONDS)
+    node = context.node
+    serve = partial(
+        _serve_tasks,
+        node.config,
+        node.table,
+        node.reserved_bytes,
+        context.schema,
+        context.schema_version,
+    )
+    name = "the stand-in worker"
+    await SupervisedWorker(
+        name, node.config, serve, Channel.receive, _MAX_BLOCKED_CPU_SECONDS
+    ).run()
+
+
+async def _serve_tasks(
+    config: ServerConfig,
+    table: PeerTable,
+    reserved_bytes: int,
+    schema: ModelSchema,
+    schema_version: int,
+    parent: Channel,
+) -> None:
+    os.nice(_NICENESS)  # Rounds and uploads take precedence.
+    context = open_model_context(open_node(config, table, reserved_bytes), schema, schema_version)
+    solver = await asyncio.to_thread(_create_solver, config)
+
+    async def complete_tasks() -> None:
+        while True:
+            if await stand_in_store.wait_until_due(context, RECHECK_SECONDS) and (
+                due := await stand_in_store.read_task(context)
+            ):
+                await complete_task(*due)
+
+    async def complete_task(task: StandInTask, published: Published) -> None:
+        for member_ids in solver.list_outdated_batches(task):
+            solver.add_references(task, await stand_in_store.read_references(context, member_ids))
+        model = await _read_model(context, published)
+        try:
+            result, content = await asyncio.to_thread(solver.solve_task, task, model)
+        except InvalidModelError as error:
+            logger.error("no stand-in can be computed: %s", error)
+            failed_ids = tuple(task.request.overdue_weights)
+            summary, content = StandInSummary(published.version, ()), b""
+            result = StandInResult(summary, task.digest, task.revocation_token, (), failed_ids)
+        try:
+            await stand_in_store.store_result(context, result, content)
+        except RequestError as error:
+            logger.info("the stand-in of version %d is discarded: %s", published.version, error)
+
+    await repeat_forever(complete_tasks, _RETRY_SECONDS)
+
+
+def _create_solver(config: ServerConfig) -> "TaskSolver":
+    import torch
+
+    from layerfair.torch.worker.solver import TaskSolver
+
+    torch.set_num_threads(
+        max(1, min(config.cpu_count or count_usable_cpus(), count_usable_cpus()) // 2)
+    )
+    return TaskSolver()
+
+
+async def _read_model(context: ModelContext, published: Published) -> Model:
+    cache, schema = context.node.scratch.models, context.schema
+    if published.lineage.schema_version != context.schema_version:
+        raise UnavailableError("the model is being replaced")
+    await cache.ensure_cached(context.node.network, published.model)
+    with cache.open(published.model.reference) as file:
+        content = np.frombuffer(await asyncio.to_thread(file.read, 0, file.size), np.uint8)
+    flags = [schema.is_quantized(tensor) for tensor in schema.tensors]
+    return view_model(published.version, published.model.digest, content, flags)

@@ -1,0 +1,233 @@
+"""A model's program: the ATen operators of its evaluation mode, as text for a model file's header.
+
+It holds no Python code, no weights and no example values. `torch.export.save` is not used, because
+loading its archive unpickles and evaluates text. See journal/stand-ins-on-servers.md.
+"""
+
+import base64
+import copy
+import inspect
+import json
+import logging
+import operator
+import warnings
+import zlib
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import asdict, dataclass
+from typing import Any
+
+import torch
+from torch import fx, nn
+from torch.export.graph_signature import InputKind
+
+from layerfair.client.random_state import preserve_random_state
+from layerfair.errors import InvalidModelError
+from layerfair.tensors.reference_file import MIN_ROW_COUNT
+from layerfair.torch.model_calls import Tensors, call_module, name_inputs
+from layerfair.torch.modes import use_evaluation_mode
+from layerfair.torch.state_dict import normalize_name
+
+logger = logging.getLogger("layerfair.client")
+
+# The positional or the keyword arguments of one call.
+ExampleInputs = torch.Tensor | Sequence[torch.Tensor] | Mapping[str, torch.Tensor]
+
+_FORMAT_VERSION = 1
+# Every whole download includes the program.
+_MAX_TEXT_BYTES = 1 << 20
+_MAX_JSON_BYTES = 64 << 20
+_GET_ITEM = "getitem"
+_ENUM_TYPES = (torch.dtype, torch.layout, torch.memory_format)
+
+
+@dataclass(frozen=True)
+class Program:
+    """Each key of `inputs`, `weights`, `constants` and `operations` names a value."""
+
+    row_count: int
+    inputs: dict[str, Any]
+    """The input's name, dtype and row shape."""
+    weights: dict[str, str]
+    """The name of the model's tensor."""
+    parameter_names: list[str]
+    """Those of the tensors that are not buffers."""
+    constants: dict[str, Any]
+    """The dtype, shape and flattened values."""
+    operations: dict[str, Any]
+    """The operator, args and kwargs, in the order of execution."""
+    output: str
+    format_version: int = _FORMAT_VERSION
+
+    def compute_outputs(self, weights: Mapping[str, torch.Tensor], inputs: Tensors) -> torch.Tensor:
+        """Run any number of rows, in batches of `row_count`."""
+        expected = {name: tuple(shape) for name, _, shape in self.inputs.values()}
+        if (received := {n: tuple(t.shape[1:]) for n, t in inputs.items()}) != expected:
+            raise InvalidModelError(
+                f"the model's program expects rows of the shapes {expected}, received {received}; "
+                "pass such example_inputs to save_initial_model"
+            )
+        count = len(next(iter(inputs.values())))
+        batches = [
+            self._run_batch(weights, inputs, torch.arange(start, start + self.row_count) % count)
+            for start in range(0, count, self.row_count)
+        ]
+        return torch.cat(batches)[:count]
+
+    def _run_batch(
+        self, weights: Mapping[str, torch.Tensor], inputs: Tensors, row_indexes: torch.Tensor
+    ) -> torch.Tensor:
+        values: dict[str, Any] = {key: weights[name] for key, name in self.weights.items()}
+        for key, (name, dtype, _) in self.inputs.items():
+            values[key] = inputs[name][row_indexes].to(_decode_argument(dtype, {}))
+        for key, (dtype, shape, items) in self.constants.items():
+            values[key] = torch.tensor(items, dtype=_decode_argument(dtype, {})).reshape(shape)
+        for key, (name, args, kwargs) in self.operations.items():
+            values[key] = _get_operator(name)(
+                *_decode_argument(args, values),
+                **{keyword: _decode_argument(item, values) for keyword, item in kwargs.items()},
+            )
+        output: torch.Tensor = values[self.output]
+        return output
+
+
+def _get_operator(name: str) -> Callable[..., Any]:
+    if name == _GET_ITEM:
+        return operator.getitem
+    packet_name, _, overload_name = name.removeprefix("aten.").partition(".")
+    overload = getattr(getattr(torch.ops.aten, packet_name, None), overload_name, None)
+    if not isinstance(overload, torch._ops.OpOverload) or any(
+        argument.name == "filename" for argument in overload._schema.arguments
+    ):
+        raise InvalidModelError(f"a program cannot use the operator {name!r:.80}")
+    return overload
+
+
+def _encode_argument(value: object) -> Any:
+    if isinstance(value, fx.Node):
+        return {"value": value.name}
+    if isinstance(value, list | tuple):
+        return [_encode_argument(item) for item in value]
+    if isinstance(value, _ENUM_TYPES):
+        return {"enum": str(value).removeprefix("torch.")}
+    if isinstance(value, torch.device):
+        return "cpu"
+    if value is None or isinstance(value, int | float | str):
+        return value
+    raise InvalidModelError(f"a program cannot use an argument of type {type(value).__name__}")
+
+
+def _decode_argument(encoded: Any, values: Mapping[str, Any]) -> Any:
+    if isinstance(encoded, list):
+        return [_decode_argument(item, values) for item in encoded]
+    if not isinstance(encoded, dict):
+        return encoded
+    if "value" in encoded:
+        return values[encoded["value"]]
+    if not isinstance(member := vars(torch).get(encoded["enum"]), _ENUM_TYPES):
+        raise InvalidModelError(f"a program cannot use torch.{encoded['enum']:.80}")
+    return member
+
+
+def decode_program(text: str) -> Program:
+    try:
+        content = zlib.decompressobj().decompress(base64.b64decode(text), _MAX_JSON_BYTES)
+        program = Program(**json.loads(content))
+    except (ValueError, TypeError, zlib.error) as error:
+        raise InvalidModelError(f"the model's program is malformed: {error}") from error
+    if program.format_version != _FORMAT_VERSION:
+        raise InvalidModelError(
+            f"the model's program has format_version {program.format_version!r}, "
+            f"expected {_FORMAT_VERSION}"
+        )
+    return program
+
+
+class _NamedCall(nn.Module):
+    def __init__(self, module: nn.Module, input_names: list[str]) -> None:
+        super().__init__()
+        self.module, self._input_names = module, input_names
+
+    def forward(self, *inputs: torch.Tensor) -> torch.Tensor:
+        return call_module(self.module, dict(zip(self._input_names, inputs, strict=True)))
+
+
+def _trace_program(call: _NamedCall, inputs: Tensors, weights: Mapping[str, Any]) -> Program:
+    exported = torch.export.export(call, tuple(inputs.values()), strict=False)
+    program = Program(MIN_ROW_COUNT, {}, {}, [], {}, {}, exported.graph_signature.user_outputs[0])
+    remaining_inputs = iter(inputs.items())
+    for spec in exported.graph_signature.input_specs:
+        key, target = spec.arg.name, spec.target
+        if target is None:
+            name, tensor = next(remaining_inputs)
+            program.inputs[key] = name, _encode_argument(tensor.dtype), tensor.shape[1:]
+        elif (name := normalize_name(target.removeprefix("module."))) in weights:
+            program.weights[key] = name
+            if spec.kind is InputKind.PARAMETER:
+                program.parameter_names.append(name)
+        elif isinstance(constant := exported.constants.get(target), torch.Tensor):
+            items = constant.flatten().tolist()
+            program.constants[key] = _encode_argument(constant.dtype), constant.shape, items
+        else:
+            raise InvalidModelError(f"the model file lacks tensor {name!r}")
+    for node in exported.graph.nodes:
+        if node.op not in ("placeholder", "output") and "_assert" not in str(node.target):
+            _get_operator(
+                name := _GET_ITEM if node.target is operator.getitem else str(node.target)
+            )
+            kwargs = {keyword: _encode_argument(item) for keyword, item in node.kwargs.items()}
+            program.operations[node.name] = name, _encode_argument(node.args), kwargs
+    return program
+
+
+def _export_program(module: nn.Module, example_inputs: ExampleInputs, weights: Tensors) -> str:
+    """Trace a copy of `module`, and check that the encoded program gives the same outputs."""
+    if isinstance(example_inputs, Mapping):
+        inputs = name_inputs(module, (), example_inputs)
+    else:
+        args = [example_inputs] if isinstance(example_inputs, torch.Tensor) else example_inputs
+        inputs = name_inputs(module, args, {})
+    inputs = {n: t.cpu()[torch.arange(MIN_ROW_COUNT) % len(t)] for n, t in inputs.items()}
+    call = _NamedCall(copy.deepcopy(module).cpu(), list(inputs))
+    with use_evaluation_mode(call):
+        expected = call(*(tensor.clone() for tensor in inputs.values()))
+        with torch.enable_grad():
+            content = json.dumps(asdict(_trace_program(call, inputs, weights))).encode()
+        if len(text := base64.b64encode(zlib.compress(content, 9)).decode()) > _MAX_TEXT_BYTES:
+            raise InvalidModelError(f"it has {len(text)} bytes; the limit is {_MAX_TEXT_BYTES}")
+        copies = {name: tensor.detach().cpu().clone() for name, tensor in weights.items()}
+        outputs = decode_program(text).compute_outputs(copies, inputs)
+    torch.testing.assert_close(outputs, expected, rtol=1e-2, atol=1e-3, equal_nan=True)
+    return text
+
+
+def _infer_example_inputs(module: nn.Module) -> torch.Tensor | None:
+    """Return rows for a module with one input, whose first layer states the number of columns."""
+    parameters = inspect.signature(module.forward).parameters.values()
+    first = next((m for m in module.modules() if any(True for _ in m.parameters(False))), None)
+    if sum(parameter.default is parameter.empty for parameter in parameters) == 1 and isinstance(
+        first, nn.Linear | nn.BatchNorm1d | nn.LayerNorm
+    ):
+        shape = (MIN_ROW_COUNT, first.weight.shape[-1])
+        return torch.rand(shape, dtype=first.weight.dtype)
+    return None
+
+
+def export_program(
+    module: nn.Module, example_inputs: ExampleInputs | None, weights: Tensors
+) -> str | None:
+    """Return the program of `module`, whose model file has `weights`.
+
+    Without `example_inputs`, return None if they cannot be inferred or the export fails.
+    """
+    try:
+        with preserve_random_state(), warnings.catch_warnings(action="ignore"):
+            inputs = _infer_example_inputs(module) if example_inputs is None else example_inputs
+            return None if inputs is None else _export_program(module, inputs, weights)
+    except Exception as error:  # Tracing runs the user's code.
+        if example_inputs is not None:
+            raise InvalidModelError(
+                f"cannot export the model's program: {error!s:.500}. Omit example_inputs, and "
+                "run `layerfair worker` with the model's class"
+            ) from error
+        logger.info("the model file has no program, since no example_inputs are given: %s", error)
+        return None

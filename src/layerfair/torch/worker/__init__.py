@@ -1,0 +1,1 @@
+"""Compute stand-in updates for absent members. See docs/stand-ins.md."""

@@ -1,0 +1,102 @@
+"""A stand-in worker that the operator runs, on any machine that reaches the servers' API."""
+
+import base64
+import json
+import logging
+import math
+from collections.abc import Mapping
+from dataclasses import asdict
+from os import PathLike
+from threading import Event
+from typing import Any
+
+from torch import nn
+
+from layerfair.client import ApiError, Client
+from layerfair.errors import ConfigurationError, InvalidModelError
+from layerfair.protocol.stand_in import StandInRequest
+from layerfair.protocol.stand_in_tasks import (
+    REFERENCES_PATH,
+    RESULT_PATH,
+    RESULT_SIZE_HEADER,
+    TASK_PATH,
+    StandInTask,
+)
+from layerfair.torch.worker.forward import open_module_forward, open_program_forward
+from layerfair.torch.worker.solver import TaskSolver
+
+logger = logging.getLogger("layerfair.worker")
+
+_WAIT_SECONDS = 5
+
+
+def run_worker(
+    kit_directory: str | PathLike[str],
+    model: nn.Module | None = None,
+    *,
+    stop: Event | None = None,
+    state_directory: str | PathLike[str] | None = None,
+) -> None:
+    """Compute each version's stand-in update, until interrupted or until `stop` is set.
+
+    Each version is loaded into `model`. Without one, the program in the model file is run. The kit
+    needs the role "worker" or "administrator". Several workers may run; the first result stands.
+    """
+    solver = TaskSolver(model)
+    with Client(kit_directory, retry_timeout=math.inf, state_directory=state_directory) as client:
+        if (member_id := client.member_id) is not None:
+            raise ConfigurationError(
+                f"{kit_directory} is the kit of member {member_id!r}; a worker needs one from "
+                "`layerfair credential add NAME --role worker`"
+            )
+        _check_model(client, model)
+        logger.info("waiting for members that need a stand-in")
+        while not (stop and stop.is_set()):
+            query = {"wait": _WAIT_SECONDS}
+            if document := client.transport.request_json("GET", TASK_PATH, query=query):
+                _complete_task(client, solver, _parse_task(document))
+
+
+def _parse_task(document: Mapping[str, Any]) -> StandInTask:
+    request = document["request"]
+    return StandInTask(
+        StandInRequest(
+            request["version"], request["overdue_weights"], tuple(request["present_member_ids"])
+        ),
+        document["digest"],
+        document["reference_ids"],
+        document["revocation_token"],
+    )
+
+
+def _check_model(client: Client, module: nn.Module | None) -> None:
+    """Fail at the start, instead of days later when the first member is overdue."""
+    model = client.fetch_model()
+    if module is None and model.program is None:
+        raise InvalidModelError(
+            "the model file has no program; pass the model, as in --model package.module:create"
+        )
+    with open_program_forward(model) if module is None else open_module_forward(module, model):
+        pass
+
+
+def _complete_task(client: Client, solver: TaskSolver, task: StandInTask) -> None:
+    for member_ids in solver.list_outdated_batches(task):
+        response = client.transport.request_json(
+            "POST", REFERENCES_PATH, body={"member_ids": member_ids}, required_keys=["references"]
+        )
+        files = response["references"].items()
+        solver.add_references(task, {key: base64.b64decode(text) for key, text in files})
+    model = client.fetch_model()
+    if (model.version, model.digest) != (task.request.version, task.digest):
+        return
+    result, content = solver.solve_task(task, model)
+    document = json.dumps(asdict(result)).encode()
+    try:
+        client.transport.send_change(
+            "PUT", RESULT_PATH, document + content, {RESULT_SIZE_HEADER: str(len(document))}
+        )
+    except ApiError as error:
+        if error.code != "conflict":
+            raise
+        logger.info("version %d: the result was refused: %s", model.version, error)

@@ -1,0 +1,235 @@
+"""The references that the PyTorch member loop sends, and what building them leaves unchanged."""
+
+import base64
+import copy
+import io
+import logging
+import pickle
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+from support.stand_ins import adapter, compute_outputs, create_model, nn, torch
+
+from layerfair.client import Transport
+from layerfair.cluster.local import LocalCluster
+from layerfair.config import RoundSettings
+from layerfair.errors import InvalidModelError
+from layerfair.protocol.stand_in_tasks import REFERENCES_PATH
+from layerfair.tensors.reference_file import MAX_SOURCE_ROW_COUNT, decode_reference
+from layerfair.torch.input_sampler import InputSampler
+from layerfair.torch.local_model import ModuleState
+from layerfair.torch.references import build_module_reference
+from layerfair.torch.state_dict import convert_to_array
+
+FEATURES = torch.randn(600, 8, generator=torch.Generator().manual_seed(0)) + 5
+LABELS = (FEATURES[:, 0] > 5).long()
+HELD_OUT = (FEATURES - 5, LABELS)
+
+
+def train(model):
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    for rows in torch.randperm(600).split(200):
+        optimizer.zero_grad()
+        nn.functional.cross_entropy(model(FEATURES[rows]), LABELS[rows]).backward()
+        optimizer.step()
+
+
+def evaluate(model):
+    return adapter.evaluate_classifier(model, [HELD_OUT])
+
+
+@contextmanager
+def create_cluster(directory, model):
+    adapter.save_initial_model(model, path := directory / "initial.safetensors")
+    rounds = RoundSettings(round_seconds=0.01, release_interval=1)
+    with LocalCluster.create(directory, path, 1, ["a"], rounds=rounds, cpu_count=2) as cluster:
+        with Transport(cluster.admin_kit) as admin:
+            admin.request_json("POST", "/v1/admin/releases", body={"version": 0})
+        yield cluster
+
+
+def run_rounds(cluster, model, train=train, round_count=1, **options):
+    """The last round waits for its candidate, and compares it with the release."""
+    kit = cluster.member_kits["a"]
+    adapter.run_member(kit, model, train, evaluate, round_count=round_count, **options)
+
+
+def fetch_reference(cluster):
+    with Transport(cluster.admin_kit) as admin:
+        files = admin.request_json("POST", REFERENCES_PATH, body={"member_ids": ["a"]})
+    text = files["references"].get("a")
+    return text and decode_reference(base64.b64decode(text))
+
+
+def test_loop_sends_a_reference_of_its_training_rows_until_it_opts_out(tmp_path):
+    with create_cluster(tmp_path, model := create_model()) as cluster:
+        run_rounds(cluster, model)
+        reference = fetch_reference(cluster)
+        assert (reference.release_number, reference.output_kind) == (1, "logits")
+        assert np.abs(reference.quantiles["0"].mean(axis=0) - 5).max() < 0.3
+        assert not model._forward_pre_hooks
+
+        run_rounds(cluster, model, send_reference=False)
+        assert fetch_reference(cluster) is None
+
+
+@pytest.mark.parametrize("mechanism", ["add_noise", "opacus"])
+def test_private_loop_sends_no_reference_and_withdraws_an_earlier_one(tmp_path, mechanism):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(8, 8), nn.Tanh(), nn.Linear(8, 2))
+
+    def train_privately(model):
+        """The loop can detect Opacus only after its hook has seen rows."""
+        opacus = pytest.importorskip("opacus")
+        train(model)
+        wrapped = opacus.GradSampleModule(model)
+        optimizer = opacus.optimizers.DPOptimizer(
+            torch.optim.SGD(model.parameters(), lr=0.01),
+            noise_multiplier=1,
+            max_grad_norm=1,
+            expected_batch_size=600,
+        )
+        optimizer.zero_grad()
+        nn.functional.cross_entropy(wrapped(FEATURES), LABELS).backward()
+        optimizer.step()
+        wrapped.to_standard_module()
+
+    options = {"add_noise": dict} if mechanism == "add_noise" else {"train": train_privately}
+    with create_cluster(tmp_path, model) as cluster:
+        run_rounds(cluster, model)
+        assert fetch_reference(cluster)
+        run_rounds(cluster, model, round_count=3, **options)
+        assert fetch_reference(cluster) is None
+
+
+def test_unsupported_model_trains_as_before_and_logs_the_cause_once(tmp_path, caplog):
+    def train_through_forward(model):
+        train(type("Direct", (), {"__call__": model.forward, "parameters": model.parameters})())
+
+    with create_cluster(tmp_path, model := create_model()) as cluster:
+        run_rounds(cluster, model, train_through_forward, round_count=6)
+        assert fetch_reference(cluster) is None
+    warnings = [r.getMessage() for r in caplog.records if r.levelno >= logging.WARNING]
+    (message,) = (message for message in warnings if "sends no reference" in message)
+    assert "has not called the module as model(inputs)" in message
+
+
+def sample_rows(model, run_calls):
+    sampler = InputSampler(model)
+    with sampler.sample_calls():
+        run_calls()
+    return sampler.get_rows()
+
+
+def test_sample_has_distinct_training_rows_from_the_whole_epoch():
+    model, rows = nn.Linear(1, 1), torch.arange(5000.0)[:, None]
+
+    def run_calls():
+        with torch.no_grad():
+            model(-1 - rows)
+        for batch in rows.repeat(2, 1).split(100):
+            model(input=batch)
+
+    random_state = torch.get_rng_state()
+    (sample,) = (rows := sample_rows(model, run_calls)).values()
+    assert list(rows) == ["0"]
+    assert len(set(sample.ravel())) == len(sample) == MAX_SOURCE_ROW_COUNT
+    assert sample.min() >= 0
+    assert 2300 < sample.mean() < 2700
+    assert torch.equal(torch.get_rng_state(), random_state)
+    assert len(sample_rows(model, lambda: [model(FEATURES[:50, :1]) for _ in range(9)])["0"]) == 50
+
+
+def test_labels_are_never_sampled():
+    class Model(nn.Module):
+        def forward(self, numbers, categories=None, labels=None, mask=None):
+            return numbers
+
+    model = Model()
+    for call, expected_names in [
+        (lambda: model(FEATURES, LABELS + 7, LABELS), ["0", "1"]),
+        (lambda: model(categories=LABELS + 7, numbers=FEATURES, labels=LABELS), ["0", "1"]),
+        (lambda: model(FEATURES, None, LABELS, LABELS + 7), ["0", "mask"]),
+    ]:
+        rows = sample_rows(model, call)
+        assert list(rows) == expected_names
+        assert rows[expected_names[1]].min() == 7
+
+
+@pytest.mark.parametrize(
+    ("inputs", "message"),
+    [
+        ([torch.zeros(4, 3, 8)], r"shape \(rows,\) or \(rows, columns\), received \(4, 3, 8\)"),
+        ([{"features": FEATURES}], "received dict"),
+        ([FEATURES, FEATURES[:, :4]], "differ between batches"),
+        ([FEATURES.to_sparse()], ""),
+    ],
+)
+def test_unsupported_inputs_never_fail_the_training(inputs, message):
+    model = nn.Identity()
+    with pytest.raises(InvalidModelError, match=message or None):
+        sample_rows(model, lambda: [model(item) for item in inputs])
+
+
+def test_copies_and_pickles_of_an_observed_module_hold_no_rows():
+    model, copies = nn.Linear(8, 2), []
+
+    def run_calls():
+        model(FEATURES[:100])
+        torch.save(model, buffer := io.BytesIO())
+        assert len(buffer.getvalue()) < FEATURES[:100].nbytes
+        copies.extend([copy.deepcopy(model), pickle.loads(pickle.dumps(model))])
+        for copied in copies:
+            assert torch.equal(copied(FEATURES), model.forward(FEATURES))
+
+    assert len(sample_rows(model, run_calls)["0"]) == 100
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_compiled_module_still_has_one_graph(is_in_place):
+    class Model(nn.Linear):  # The compiler skips PyTorch's own `forward` methods.
+        def forward(self, rows):
+            return super().forward(rows).relu()
+
+    model = Model(8, 2)
+    if is_in_place:
+        model.compile(backend="eager", fullgraph=True)
+    else:
+        model = torch.compile(model, backend="eager", fullgraph=True)
+    assert len(sample_rows(model, lambda: model(FEATURES))["0"]) == len(FEATURES)
+
+
+def test_outputs_are_the_releases_and_the_module_is_unchanged(tmp_path):
+    release = {name: convert_to_array(name, t) for name, t in create_model().state_dict().items()}
+    model = create_model()
+    model.register_forward_hook(lambda *_: torch.rand(1).item() and None)
+    train(model)
+    state = ModuleState(model, ["1.*", "4.*"], tmp_path)
+    tensors, random_state = copy.deepcopy(model.state_dict()), torch.get_rng_state()
+    gradients = [parameter.grad.clone() for parameter in model.parameters()]
+
+    reference = build_module_reference(state, {"0": FEATURES.numpy()}, release, 3, True)
+    torch.testing.assert_close(model.state_dict(), tensors, rtol=0, atol=0)
+    torch.testing.assert_close([p.grad for p in model.parameters()], gradients, rtol=0, atol=0)
+    assert torch.equal(torch.get_rng_state(), random_state)
+    assert all(module.training for module in model.modules())
+    rows = reference.draw_rows(np.arange(len(reference.outputs)))["0"]
+    np.testing.assert_allclose(reference.outputs, compute_outputs(release, rows), atol=1e-5)
+
+    shared = {name: array for name, array in release.items() if not name.startswith("4.")}
+    with pytest.raises(InvalidModelError, match=r"lacks local tensor '4\.bias'"):
+        build_module_reference(state, {"0": FEATURES.numpy()}, shared, 3, True)
+
+
+def test_probabilities_and_regressions_are_compared_as_values(tmp_path):
+    for model, is_classifier in [
+        (create_model().append(nn.Softmax(1)), True),
+        (create_model(), False),
+    ]:
+        weights = {name: convert_to_array(name, t) for name, t in model.state_dict().items()}
+        state, rows = ModuleState(model, (), tmp_path), {"0": FEATURES.numpy()}
+        assert (
+            build_module_reference(state, rows, weights, 1, is_classifier).output_kind == "values"
+        )

@@ -1,0 +1,112 @@
+"""The program in a model file gives the module's outputs and gradients, and runs no other code."""
+
+import base64
+import json
+import zlib
+from dataclasses import asdict, replace
+
+import numpy as np
+import pytest
+from support.stand_ins import adapter, create_model, nn, torch
+
+from layerfair.client.download import view_model
+from layerfair.errors import InvalidModelError
+from layerfair.tensors.model_file import import_model
+from layerfair.torch.program import decode_program
+from layerfair.torch.worker.forward import open_module_forward, open_program_forward
+
+pytestmark = pytest.mark.slow  # The first export imports the compiler.
+
+
+class TabularModel(nn.Module):
+    """Has an embedding, attention, dropout, a tie, a frozen layer and an unsaved constant."""
+
+    def __init__(self):
+        super().__init__()
+        torch.manual_seed(0)
+        self.embedding, self.numbers = nn.Embedding(10, 8), nn.Linear(5, 8).requires_grad_(False)
+        self.encoder = nn.TransformerEncoderLayer(8, 2, 16, batch_first=True)
+        self.first, self.second, self.head = nn.Linear(8, 8), nn.Linear(8, 8), nn.Linear(8, 1)
+        self.second.weight = self.first.weight
+        self.norm = nn.BatchNorm1d(8)
+        self.register_buffer("scale", torch.arange(5.0), persistent=False)
+
+    def forward(self, numbers, categories, labels=None):
+        tokens = torch.cat(
+            [self.numbers(numbers * self.scale)[:, None], self.embedding(categories)], 1
+        )
+        left, right = self.norm(self.encoder(tokens).mean(1)).chunk(2, dim=1)
+        hidden = self.second(self.first(torch.cat([right, left], 1)).tanh())
+        return {"logits": self.head(hidden.view(len(numbers), -1)).squeeze(1)}
+
+
+def create_inputs(row_count):
+    generator = np.random.default_rng(0)
+    numbers = generator.standard_normal((row_count, 5), np.float32)
+    return {"0": numbers, "1": generator.integers(10, size=(row_count, 3))}
+
+
+def publish_model(directory, module, **options):
+    """Return version 0 of a deployment that starts with `module`."""
+    adapter.save_initial_model(module, directory / "initial", **options)
+    import_model(directory / "initial", directory / "published")
+    return view_model(0, "", np.fromfile(directory / "published", np.uint8), [])
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    example = {"numbers": torch.full((2, 5), 1234.5), "categories": torch.ones(2, 3).long()}
+    return publish_model(tmp_path_factory.mktemp("model"), TabularModel(), example_inputs=example)
+
+
+@pytest.mark.parametrize("row_count", [5, 128, 200])
+def test_program_has_the_modules_outputs_and_gradients_on_any_version(model, row_count):
+    weights = {name: (1.1 * a).astype(a.dtype) for name, a in model.published_weights.items()}
+    model, results = replace(model, published_weights=weights), []
+    for context in (open_program_forward(model), open_module_forward(TabularModel(), model)):
+        with context as forward:
+            outputs, backward = forward(create_inputs(row_count))
+            results.append({"outputs": outputs, **backward(np.ones_like(outputs))})
+    torch.testing.assert_close(*results, rtol=1e-3, atol=1e-4)
+    assert np.array_equal(results[0]["first.weight"], results[0]["second.weight"])
+    assert results[0]["embedding.weight"].any()
+    assert results[0].keys().isdisjoint(["numbers.weight", "norm.running_mean"])
+
+
+def test_program_holds_no_example_value_and_refuses_other_columns(model):
+    assert b"1234.5" not in zlib.decompress(base64.b64decode(model.program))
+    with open_program_forward(model) as forward, pytest.raises(InvalidModelError, match="expects"):
+        forward({"0": create_inputs(3)["0"]})
+
+
+@pytest.mark.parametrize("name", ["aten.from_file.default", "builtins.print", "aten.add.overloads"])
+def test_program_can_call_only_tensor_operators(model, name):
+    fields = asdict(decode_program(model.program)) | {"operations": {"a": [name, ["a"], {}]}}
+    text = base64.b64encode(zlib.compress(json.dumps(fields).encode())).decode()
+    with (
+        open_program_forward(replace(model, program=text)) as forward,
+        pytest.raises(InvalidModelError, match="cannot use the operator"),
+    ):
+        forward(create_inputs(3))
+    with pytest.raises(InvalidModelError, match="malformed"):
+        decode_program(text[8:])
+
+
+def test_inputs_of_a_plain_network_are_inferred_with_no_side_effect(tmp_path):
+    module, random_state = create_model(), torch.get_rng_state()
+    assert publish_model(tmp_path, module).program
+    assert torch.equal(torch.get_rng_state(), random_state)
+    assert module.training
+    assert module[1].num_batches_tracked == 0
+    assert publish_model(tmp_path, TabularModel()).program is None
+
+
+def test_model_that_cannot_be_exported_fails_only_with_example_inputs(tmp_path):
+    class Branching(nn.Linear):
+        def forward(self, rows):
+            return super().forward(rows if rows.sum() > 0 else -rows)
+
+    for module, options in [(Branching(8, 2), {}), (create_model(), {"local_tensors": ["4.*"]})]:
+        assert publish_model(tmp_path, module, **options).program is None
+        with pytest.raises(InvalidModelError, match="cannot export the model's program"):
+            publish_model(tmp_path, module, example_inputs=torch.ones(1, 8), **options)

@@ -1,0 +1,216 @@
+"""Stand-in updates on real servers: their result, their reports and their lifetime."""
+
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+import safetensors.numpy
+from support.backups import restore_cluster
+from support.cluster import wait_until
+from support.commands import add_credential, run_command
+from support.documented_replay import load_documented_replay
+from support.moves import finish_move, prepare_move
+from support.raw_api import RawApi, assert_no_unexpected_errors
+from support.stand_ins import (
+    ABSENT_IDS,
+    OVERDUE_VERSION,
+    PRESENT_IDS,
+    Federation,
+    create_cluster,
+    create_model,
+    put_result,
+    run_worker_thread,
+    write_initial_model,
+)
+
+from layerfair.client import ApiError
+from layerfair.protocol.stand_in_tasks import UPDATE_PATH
+
+ALL_IDS = PRESENT_IDS + ABSENT_IDS
+
+
+def get_missing_counts(report):
+    return report["stand_in_coverage"]["missing_counts"]
+
+
+def run_represented_round(federation, member_ids=ABSENT_IDS):
+    federation.wait_for_result()
+    version, report = federation.model.version, federation.run_round()
+    assert report["stand_in"] == {"base_version": version, "member_ids": member_ids}
+    assert report["stand_in_coverage"]["step_share"] > 0
+    return report
+
+
+def test_coordinator_runs_the_program_and_its_successor_continues(tmp_path):
+    with create_cluster(tmp_path, has_program=True, server_count=3) as cluster:
+        federation = Federation(cluster)
+        federation.run_until_overdue()
+        report = run_represented_round(federation)
+        assert get_missing_counts(report) == {}
+
+        name = federation.admin.get_status()["coordinator"]
+        (coordinator,) = (s for s in cluster.servers if s.config.address.name == name)
+        processes = psutil.Process(coordinator.pid).children(recursive=True)
+        coordinator.kill()
+        assert not psutil.wait_procs(processes, timeout=60)[1]
+        federation.run_round()
+        run_represented_round(federation)
+
+        # A member that returns needs no stand-in, and represents the similar one.
+        federation.run_round(PRESENT_IDS + ABSENT_IDS[:1])
+        federation.wait_for_result()
+        report = federation.run_round()
+        assert report["stand_in"] is None
+        assert get_missing_counts(report) == {"similar_member_attends": 1}
+        assert_no_unexpected_errors(cluster)
+
+
+def test_documented_replay_reproduces_the_rounds_only_with_their_stand_ins(tmp_path):
+    with create_cluster(tmp_path, server_count=3) as cluster:
+        federation, stand_in_deltas = Federation(cluster), {}
+        federation.run_until_overdue()
+        with run_worker_thread(cluster.admin_kit, create_model()):
+            for _ in range(3):
+                version = run_represented_round(federation)["stand_in"]["base_version"]
+                content = federation.admin.request_bytes("GET", UPDATE_PATH.format(version=version))
+                stand_in_deltas[version] = safetensors.numpy.load(content)
+
+    def replay_last_step(reports):
+        *_, base, last = load_documented_replay()(
+            federation.weights[0],
+            reports,
+            lambda *key: federation.deltas[key],
+            stand_in_deltas=stand_in_deltas,
+            buffers=["1.running_*", "1.num_batches_tracked"],
+            tied_names=[],
+        )
+        return last["3.weight"] - base["3.weight"]
+
+    step = federation.weights[-1]["3.weight"] - federation.weights[-2]["3.weight"]
+    without_stand_ins = [report | {"stand_in": None} for report in federation.reports]
+    errors = [
+        np.linalg.norm(replay_last_step(reports) - step) / np.linalg.norm(step)
+        for reports in (federation.reports, without_stand_ins)
+    ]
+    assert errors[0] < 0.005 < 0.015 < errors[1]
+
+
+def test_rounds_wait_for_no_worker_and_say_why_a_stand_in_is_missing(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        federation = Federation(cluster)
+        federation.run_until_overdue(PRESENT_IDS + ABSENT_IDS[:1])
+        assert federation.admin.get_status()["stand_in_coverage"] is None
+        report = federation.run_round()
+        assert report["stand_in"] is None
+        assert get_missing_counts(report) == {"no_program": 1, "no_reference": 1}
+        assert federation.admin.get_status()["stand_in_coverage"] == report["stand_in_coverage"]
+        for command in ("status", "report"):
+            output = run_command(cluster.admin_kit, command)
+            assert "A stand-in represented 0 of 2 long-absent members." in output
+            assert "run `layerfair worker`" in output
+
+        kit = add_credential(cluster.admin_kit, "gpu", "worker")
+        assert "has no program" in run_command(None, "worker", kit, expected_code=1)
+        command = [sys.executable, "-m", "layerfair.cli", "worker", kit]
+        command += ["--model", "support.stand_ins:create_model"]
+        with subprocess.Popen(command, cwd=Path(__file__).parents[1]) as process:
+            try:
+                with run_worker_thread(cluster.admin_kit, create_model()):
+                    for _ in range(3):
+                        run_represented_round(federation, ABSENT_IDS[:1])
+                report = run_represented_round(federation, ABSENT_IDS[:1])
+                run_represented_round(federation, ABSENT_IDS[:1])
+                federation.wait_for_result()
+            finally:
+                process.kill()
+        assert get_missing_counts(report) == {"no_reference": 1}
+
+        # The last row is used while it is recent. Then it and all earlier ones are collected.
+        version = federation.model.version
+        reports = [federation.run_round() for _ in range(6)]
+        assert [r["stand_in"]["base_version"] for r in reports[:2]] == [version, version]
+        assert get_missing_counts(reports[-1]) == {"no_program": 1, "no_reference": 1}
+        wait_until(lambda: federation.count_shards("stand_in") == 0)
+        assert federation.count_shards("reference") == 4
+
+        federation.apply_action("PATCH", "settings", {"report_visibility": "anonymous"})
+        number = reports[0]["round_number"]
+        for member_id, expected_ids in ((ABSENT_IDS[0], ABSENT_IDS[:1]), (PRESENT_IDS[0], [])):
+            report = federation.clients[member_id].get_report(number)
+            assert report["stand_in"]["member_ids"] == expected_ids
+        assert_no_unexpected_errors(cluster)
+
+
+def test_revocation_drops_the_reference_and_the_updates_computed_from_it(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        federation = Federation(cluster)
+        federation.run_until_overdue()
+        task = federation.get_task()
+        with run_worker_thread(cluster.admin_kit, create_model()):
+            federation.wait_for_result()
+        federation.apply_action("POST", "members/revoke", {"member_id": ABSENT_IDS[0]})
+        assert federation.list_reference_ids() == PRESENT_IDS + ABSENT_IDS[1:]
+        assert put_result(cluster.admin_kit, task).problem == (409, "conflict")
+        assert ABSENT_IDS[0] not in federation.get_task()["reference_ids"]
+        assert federation.run_round()["stand_in"] is None
+        wait_until(lambda: federation.count_shards("reference") == 4)
+        with run_worker_thread(cluster.admin_kit, create_model()):
+            run_represented_round(federation, ABSENT_IDS[1:])
+
+
+def test_rollback_and_replacement_drop_the_references_of_their_releases(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        federation = Federation(cluster)
+        federation.run_round(ALL_IDS)
+        federation.send_references(ABSENT_IDS)
+        federation.run_round()
+        federation.run_round()
+        release = federation.send_references(PRESENT_IDS)
+        assert federation.list_reference_ids() == ALL_IDS
+
+        federation.apply_action("POST", "rollback", {"version": 2})
+        federation.fetch_model(federation.model.version)
+        assert federation.list_reference_ids() == ABSENT_IDS
+        wait_until(lambda: federation.count_shards("reference") == 2)
+        with pytest.raises(ApiError, match=f"has discarded release {release.number}"):
+            federation.clients[PRESENT_IDS[0]].submit_reference(
+                release, np.random.default_rng(0).normal(size=(600, 8)), lambda rows: rows[:, :2]
+            )
+
+        path = write_initial_model(tmp_path / "replacement.safetensors", has_program=True)
+        response = RawApi(cluster.admin_kit).request(
+            "PUT", "/v1/admin/model?request_id=a", path.read_bytes()
+        )
+        federation.fetch_model(response.json["new_version"] - 1)
+        assert federation.list_reference_ids() == []
+        wait_until(lambda: federation.count_shards("reference") == 0)
+
+        # The new model brings its own program.
+        federation.run_until_overdue()
+        run_represented_round(federation)
+
+
+def test_references_and_the_program_survive_a_restore_and_a_move(tmp_path):
+    with create_cluster(tmp_path / "source", has_program=True) as source:
+        federation = Federation(source)
+        federation.run_until_overdue()
+        federation.wait_for_result()
+        run_command(source.admin_kit, "backup", "create", tmp_path / "backup")
+        run_command(source.admin_kit, "member", "revoke", ABSENT_IDS[0])
+    with restore_cluster(source, tmp_path / "backup", tmp_path / "restored") as restored:
+        kits = {key: source.member_kits[key] for key in PRESENT_IDS}
+        federation = Federation(restored, kits)
+        assert federation.model.version > OVERDUE_VERSION
+        assert federation.list_reference_ids() == PRESENT_IDS + ABSENT_IDS[1:]
+        run_represented_round(federation, ABSENT_IDS[1:])
+
+        with ExitStack() as stack:
+            target = prepare_move(stack, restored, tmp_path / "moved", 1)
+            finish_move(target)
+            federation = Federation(target, kits)
+            for _ in range(2):
+                run_represented_round(federation, ABSENT_IDS[1:])
