@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 from support.metadata_cluster import create_metadata_cluster, destroy_cluster
 
+from layerfair._support.concurrency import get_first_result, repeat_forever
 from layerfair.rpc import PeerClient, PeerError, PeerTable, ServerHealth
 from layerfair.server.link_probes import LinkProbes, _LinkProbe
 from layerfair.tls.contexts import create_peer_server_context
@@ -33,7 +34,7 @@ async def test_request_fails_and_is_reset_once_its_link_is_reported_slow(link):
     connection, _ = await asyncio.to_thread(link.listener.accept)
     with connection:
         await asyncio.to_thread(connection.recv, 1)
-        link.table.set_health(1, ServerHealth(slow_indexes=(0,)))
+        link.table.set_health(1, ServerHealth(stalled_indexes=(0,)))
         with pytest.raises(PeerError, match="became slow"):
             await request
         async with asyncio.timeout(10):
@@ -42,24 +43,34 @@ async def test_request_fails_and_is_reset_once_its_link_is_reported_slow(link):
 
 
 async def test_request_that_needs_a_slow_link_has_its_whole_timeout(link):
-    link.table.set_health(1, ServerHealth(slow_indexes=(0,)))
+    link.table.set_health(1, ServerHealth(stalled_indexes=(0,)))
     with pytest.raises(PeerError, match="TimeoutError"):
         await link.client.request(1, "/path", b"", timeout=1)
 
 
+async def probe_with_heartbeats(link, probe):
+    async def send_heartbeat():
+        link.table.set_health(1, link.table.get_health(1))
+
+    link.table.request_probes()
+    await get_first_result([probe.probe_bandwidth_if_due(), repeat_forever(send_heartbeat, 0.05)])
+
+
 @pytest.mark.parametrize(
-    ("is_dropped", "byte_count", "is_slow"),
-    [(True, 1 << 20, True), (True, 100 << 20, False), (False, 0, False)],
-    ids=["lost packets", "link busy with other data", "busy process"],
+    ("is_dropped", "saturated_index", "is_slow"),
+    [(True, None, True), (True, 0, False), (True, 1, False), (False, None, False)],
+    ids=["lost packets", "source busy with other data", "target busy", "busy process"],
 )
-async def test_only_an_idle_link_that_delays_packets_is_slow(link, is_dropped, byte_count, is_slow):
+async def test_only_an_idle_link_that_delays_packets_is_slow(
+    link, is_dropped, saturated_index, is_slow
+):
+    for index in range(3):
+        link.table.set_health(index, ServerHealth(is_saturated=index == saturated_index))
     probe = _LinkProbe(link.config, 1, link.client, link.client)
     link.listener.listen(0 if is_dropped else 8)  # The kernel drops packets beyond the backlog.
     with socket.create_connection(link.listener.getsockname()):
-        link.table.request_probe(1)
-        asyncio.get_running_loop().call_soon(link.table.record_transfer, 1, byte_count)
-        await probe.probe_bandwidth_if_due()
-    assert probe.is_slow == is_slow
+        await probe_with_heartbeats(link, probe)
+    assert (probe.lag.is_slow, probe.lag.is_stalled) == (is_slow, is_slow)
 
 
 @pytest.mark.parametrize("responsive_indexes", [(0, 1), (0,), (1,)])
@@ -67,11 +78,10 @@ async def test_repeated_timeouts_between_responsive_servers_show_a_proxy(link, r
     for index in responsive_indexes:
         link.table.set_health(index, ServerHealth(is_responsive=True))
     probe = _LinkProbe(link.config, 1, link.client, link.client)
-    link.table.request_probe(1)
-    await probe.probe_bandwidth_if_due()
-    assert not probe.is_slow
-    await probe.probe_bandwidth_if_due()
-    assert probe.is_slow == (len(responsive_indexes) == 2)
+    await probe_with_heartbeats(link, probe)
+    assert not probe.lag.is_slow
+    await probe_with_heartbeats(link, probe)
+    assert probe.lag.is_stalled == (len(responsive_indexes) == 2)
 
 
 async def test_link_that_was_cut_during_a_probe_is_not_slow_once_it_heals(link):
@@ -79,13 +89,15 @@ async def test_link_that_was_cut_during_a_probe_is_not_slow_once_it_heals(link):
     link.listener.listen(0)
     with socket.create_connection(link.listener.getsockname()):
         probe = probes._probes[0] = _LinkProbe(link.config, 1, link.client, link.client)
-        link.table.request_probe(1)
+        link.table.request_probes()
         await probe.probe_bandwidth_if_due()
     link.table.mark_down(1)
-    assert probes.list_slow() == (1,)
-    link.table.set_health(1, ServerHealth(slow_indexes=(0,), down_indexes=(0,)))
-    assert not probes.list_slow()
-    assert not link.client.get_roles().has_slow_links
+    assert probes.complete_report(ServerHealth()).stalled_indexes == (1,)
+    link.table.set_health(1, ServerHealth(stalled_indexes=(0,), down_indexes=(0,)))
+    report = probes.complete_report(ServerHealth())
+    assert not report.stalled_indexes
+    assert not report.slow_indexes
+    assert not link.client.get_roles().has_stalled_links
 
 
 async def test_pooled_connection_is_reused_only_until_its_server_is_marked_down(link):

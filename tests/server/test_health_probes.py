@@ -13,11 +13,15 @@ from layerfair.server.health import HealthMonitor
 from layerfair.server.link_probes import _LinkProbe
 
 
+def create_report(disk_seconds):
+    return ServerHealth(is_ready=True, probe_ranges={"disk": (disk_seconds, disk_seconds)})
+
+
 @pytest.fixture
 def table():
     table = PeerTable(3)
     for index in range(3):
-        table.set_health(index, ServerHealth(is_ready=True, disk_latency_seconds=0.002))
+        table.set_health(index, create_report(0.002))
     return table
 
 
@@ -34,8 +38,8 @@ def list_job_servers(table):
     return table.get_roles(0).participant_indexes
 
 
-def update_health(monitor, is_publishing=False):
-    report = monitor.complete_report(ServerHealth(is_ready=True, is_publishing=is_publishing))
+def update_health(monitor):
+    report = monitor.complete_report(ServerHealth(is_ready=True))
     monitor.node.table.set_health(monitor.node.config.server_index, report)
 
 
@@ -87,18 +91,25 @@ async def test_slow_disk_is_omitted_until_it_is_fast_without_load(table, monitor
     assert server_counts == [3, 2, 2, 2, 3, 3]
 
 
-async def test_moderately_slow_disk_computes_but_yields_leadership_between_attempts(table, monitor):
-    for seconds, expected_indexes in ((0.2, []), (0.02, []), (0.2, []), (0.2, [0, 1])):
-        await probe_disk(monitor, seconds)
-        assert list_successors(table, 2) == expected_indexes
-    assert list_job_servers(table) == (0, 1, 2)
-    update_health(monitor, is_publishing=True)
-    assert list_successors(table, 2) == []
+async def test_moderately_slow_disk_loses_every_role_until_it_has_recovered(table, monitor):
+    for seconds, probe_count, expected_successors in (
+        (0.08, 7, []),
+        (0.08, 1, [0, 1]),
+        (0.002, 7, [0, 1]),
+        (0.002, 1, []),
+    ):
+        for _ in range(probe_count):
+            await probe_disk(monitor, seconds)
+        assert list_successors(table, 2) == expected_successors
+        assert list_job_servers(table) == tuple(expected_successors or range(3))
+        assert table.get_roles(0).storage_indexes == list_job_servers(table)
+        assert table.get_health(2).has_problem("slow_disk") == bool(expected_successors)
+        assert table.get_health(2).is_ready
 
 
 async def test_disk_whose_first_write_never_returns_is_omitted(table, monitor, monkeypatch):
     monkeypatch.setattr("layerfair.server.health._DISK_PROBE_SPACING_SECONDS", 0.01)
-    monkeypatch.setattr("layerfair.server.health._MIN_SLOW_DISK_SECONDS", 0.02)
+    monkeypatch.setattr("layerfair.server.health._MIN_FAILING_DISK_SECONDS", 0.02)
     monkeypatch.setattr("layerfair.server.health._MAX_DISK_PROBE_SECONDS", 3600)
     is_unfrozen = threading.Event()
     monitor._write_disk_probe = is_unfrozen.wait
@@ -115,8 +126,8 @@ async def test_disk_whose_first_write_never_returns_is_omitted(table, monitor, m
 
 async def test_equally_slow_disks_change_nothing(table, monitor):
     for index in (0, 1):
-        table.set_health(index, ServerHealth(is_ready=True, disk_latency_seconds=1))
-    for _ in range(3):
+        table.set_health(index, create_report(1))
+    for _ in range(12):
         await probe_disk(monitor, 2)
     assert list_successors(table, 2) == []
     assert list_job_servers(table) == (0, 1, 2)

@@ -81,7 +81,7 @@ class RoleSimulation:
             for port, name in _FIELD_BY_PORT.items()
             for other in self._indexes
             if other not in self._targets[index, port]
-        ] + [("slow_indexes", i) for i in self._indexes if self.topology.is_throttled(index, i)]
+        ] + [("stalled_indexes", i) for i in self._indexes if self.topology.is_throttled(index, i)]
         pending = [(self._generator.uniform(0, 2 * FAILURE_SECONDS), *fault) for fault in faults]
         term = int(index == self.coordinator_index)
         report = replace(
@@ -110,6 +110,7 @@ class RoleSimulation:
         while server.pending_faults and server.pending_faults[-1][0] <= self._now:
             _, name, other = server.pending_faults.pop()
             report = replace(report, **{name: (*getattr(report, name), other)})
+            report = replace(report, slow_indexes=report.stalled_indexes)
         if leader_index == report.leader_index:
             return report
         return replace(report, has_metadata_contact=has_contact, leader_index=leader_index)

@@ -17,6 +17,8 @@ _TCP_RTO_MAX_MS = 44  # Linux 6.15 and later.
 _MAX_RETRANSMISSION_MILLISECONDS = 3000
 _TCPI_UNACKED = struct.Struct("24xI")  # The field of Linux's `struct tcp_info`.
 _TCPI_BYTES_ACKED_AND_RECEIVED = struct.Struct("120xQQ")
+_TCPI_RTT = struct.Struct("68xI")
+_TCPI_RETRANSMITTED_AND_DUPLICATES = struct.Struct("100xI112xI")
 _TCPI_MIN_RTT = struct.Struct("148xI")
 _MAX_LOCAL_RTT_MICROSECONDS = 10_000
 _SO_BUF_LOCK = 72  # Linux 5.15 and later.
@@ -58,24 +60,38 @@ def replace_bbr_on_short_path(connection: socket.socket) -> None:
     BBR can take a burst's packet loss for a policer, and then sends a few Mbit/s for seconds.
     On long paths it stays, since it is far faster than Reno there when packets are lost.
     """
-    if sys.platform == "linux":
-        with suppress(OSError, struct.error):
-            algorithm = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 3)
-            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCPI_MIN_RTT.size)
-            if algorithm == b"bbr" and _TCPI_MIN_RTT.unpack(info)[0] < _MAX_LOCAL_RTT_MICROSECONDS:
+    if any(rtt < _MAX_LOCAL_RTT_MICROSECONDS for rtt in _read_tcp_info(connection, _TCPI_MIN_RTT)):
+        with suppress(OSError):
+            if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 3) == b"bbr":
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
+def _read_tcp_info(connection: socket.socket, fields: struct.Struct) -> tuple[int, ...]:
+    """Return nothing if the platform lacks `fields`, or the socket is closed."""
+    if sys.platform == "linux":
+        with suppress(OSError, ValueError, struct.error):
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, fields.size)
+            return fields.unpack(info)
+    return ()
+
+
 def is_awaiting_acknowledgement(connection: socket.socket) -> bool:
-    """Return whether a sent packet is unacknowledged, or True if the platform does not say.
+    """Return whether a sent packet is unacknowledged, or False if the platform does not say.
 
     The other end's kernel acknowledges packets however busy its process is.
     """
-    if sys.platform == "linux":
-        with suppress(OSError):
-            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCPI_UNACKED.size)
-            return bool(_TCPI_UNACKED.unpack(info)[0])
-    return connection.fileno() >= 0
+    return any(_read_tcp_info(connection, _TCPI_UNACKED))
+
+
+def count_lost_segments(connection: socket.socket) -> int:
+    """Return the retransmitted segments that the other end has not reported as duplicates."""
+    counts = _read_tcp_info(connection, _TCPI_RETRANSMITTED_AND_DUPLICATES)
+    return counts[0] - counts[1] if counts else 0
+
+
+def get_round_trip_seconds(connection: socket.socket) -> float:
+    """Return the kernel's estimate, or 0 if the platform does not say."""
+    return sum(_read_tcp_info(connection, _TCPI_RTT)) / 1e6
 
 
 def count_transferred_bytes(connection: socket.socket) -> int:

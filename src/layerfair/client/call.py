@@ -215,6 +215,7 @@ class Call:
             connection.send_request(method, target, headers, iterate_body(), check_stall)
             monitor.probe_interval = PROBE_INTERVAL_SECONDS
             response, phase_timeout = connection.response, _DOWNLOAD_STALL_SECONDS
+            self._pool.record_headers(self.url, response.headers)
             if (urls := response.headers.get(SERVERS_HEADER)) and self._pool.on_announced_urls:
                 self._pool.on_announced_urls(urls.split())
             if response.status >= 300:

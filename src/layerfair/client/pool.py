@@ -11,11 +11,12 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, wait
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from email.message import Message
 
 from layerfair.client.connection import Connection
 from layerfair.client.errors import PersistentFailureError, RetryableError, parse_problem
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.readiness import DISK_FAILING_HEADER
+from layerfair.protocol.readiness import DISK_FAILING_HEADER, SLOW_HEADER
 
 PROBE_TIMEOUT_SECONDS = 20.0
 _PROBE_SHARING_SECONDS = 2.0
@@ -51,6 +52,7 @@ class ServerPool:
 
     A failed server keeps its position in the order and is skipped until a probe succeeds, so an
     even spread returns after a failure, and no request waits to find out whether it recovered.
+    A server that reports itself as slow is skipped likewise, unless all others have failed.
     """
 
     def __init__(
@@ -61,6 +63,7 @@ class ServerPool:
         self.urls: list[str] = []
         self._lock = threading.RLock()
         self._failed_at: dict[str, float] = {}
+        self._slow_at: dict[str, float] = {}
         self._probes: dict[str, Probe] = {}
         # Keyed by process ID too, because a forked child must not use its parent's TLS sessions.
         self._idle: dict[tuple[int, str], list[tuple[float, Connection]]] = defaultdict(list)
@@ -83,15 +86,22 @@ class ServerPool:
         self.urls = order
 
     def get_preferred_url(self) -> str:
-        """Return the first server that has not failed, and probe the failed ones before it."""
+        """Return the first server that is neither failed nor slow, and probe those before it."""
         with self._lock:
             for url in self.urls:
-                if url not in self._failed_at:
+                skipped_at = self._failed_at if url in self._failed_at else self._slow_at
+                if url not in skipped_at:
                     return url
-                if time.monotonic() - self._failed_at[url] > _RECOVERY_PROBE_SECONDS:
-                    self._failed_at[url] = time.monotonic()
+                if time.monotonic() - skipped_at[url] > _RECOVERY_PROBE_SECONDS:
+                    skipped_at[url] = time.monotonic()
                     self.start_probe(url)
-            return self.urls[0]
+            return min(self.urls, key=lambda url: url in self._failed_at)
+
+    def record_headers(self, url: str, headers: Message) -> None:
+        """Skip the server at `url` from now on if its response says that it is slow."""
+        if SLOW_HEADER in headers:
+            with self._lock:
+                self._slow_at[url] = time.monotonic()
 
     def mark_failed(self, url: str) -> None:
         with self._lock:
@@ -127,6 +137,8 @@ class ServerPool:
             probe.is_disk_failing = response.headers.get(DISK_FAILING_HEADER) == "true"
             with self._lock:
                 self._failed_at.pop(probe.url, None)
+                self._slow_at.pop(probe.url, None)
+                self.record_headers(probe.url, response.headers)
         except RetryableError as error:
             probe.error = error
         except ConfigurationError as error:

@@ -1,6 +1,6 @@
 """Run the control process as a child, and replace it when it is stopped or hung.
 
-The parent does nothing else, so the server keeps working if the parent itself is stopped.
+The parent also probes the CPU. The server keeps working if the parent itself is stopped.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ import psutil
 from layerfair._support.concurrency import get_first_result, sleep_until_tick
 from layerfair._support.parent_death import create_parent_death_hook
 from layerfair._support.watchdog import SAMPLE_SECONDS, Watchdog
+from layerfair.processes.cpu_probe import get_cpu_probe
 
 logger = logging.getLogger(__name__)
 
@@ -33,14 +34,14 @@ def fork_control_process() -> ctypes.c_int64:
     When a control process exits by itself, the calling process exits with the same status.
     """
     ticks = ctypes.c_int64.from_buffer(mmap.mmap(-1, ctypes.sizeof(ctypes.c_int64)))
-    exit_with_parent = create_parent_death_hook()
+    cpu_probe, exit_with_parent = get_cpu_probe(), create_parent_death_hook()
     # A blocked signal stays pending, so none is lost between two control processes.
     signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)
     while pid := os.fork():
         process = psutil.Process(pid)
         watchdog = Watchdog(process, lambda: ticks.value, _MAX_CPU_SECONDS, _MAX_IDLE_SECONDS)
         tasks = [watchdog.wait_for_failure(), _forward_stop(pid), _reap_orphans(pid)]
-        failure = asyncio.run(get_first_result(tasks))
+        failure = asyncio.run(get_first_result([*tasks, cpu_probe.run()]))
         if is_hung := process.status() != psutil.STATUS_ZOMBIE:
             process.kill()
         status = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])

@@ -3,7 +3,6 @@
 import asyncio
 import socket
 import ssl
-import time
 from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any, Literal
@@ -18,7 +17,7 @@ from layerfair.errors import UnavailableError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
 from layerfair.rpc.roles import Roles
 from layerfair.rpc.table import PeerTable
-from layerfair.rpc.timing import HEARTBEAT_SECONDS, SLOW_REQUEST_SECONDS
+from layerfair.rpc.timing import HEARTBEAT_SECONDS
 from layerfair.tls.contexts import create_peer_client_context
 
 _READ_BUFFER_BYTES = 1 << 20
@@ -150,7 +149,7 @@ class PeerClient:
         task = asyncio.ensure_future(
             self.request_unconditionally(server_index, path, body, query, timeout)
         )
-        started_at, name = time.monotonic(), self._config.servers[server_index].name
+        name = self._config.servers[server_index].name
         was_bypassed = self._is_bypassed(server_index)
         self.pending_request_count += 1
         try:
@@ -159,9 +158,7 @@ class PeerClient:
                     raise PeerError(server_index, f"{name} became unreachable during {path}")
                 if self._is_bypassed(server_index) and not was_bypassed:
                     raise PeerError(server_index, f"the link to {name} became slow during {path}")
-                if time.monotonic() - started_at > SLOW_REQUEST_SECONDS:
-                    self.table.request_probe(server_index)
-            self.table.record_transfer(server_index, len(body) + len(task.result()))
+                self.table.request_probes()
             return task.result()
         finally:
             task.cancel()

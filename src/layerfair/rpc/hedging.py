@@ -74,6 +74,7 @@ async def gather_with_hedge(
 
     Once `required_count` calls have succeeded, the others get a bounded time to finish. A server
     that exceeds it, or whose last heartbeat is older than `max_heartbeat_age`, enters backoff.
+    Both limits grow with the lag that most servers share.
     """
     started_at = time.monotonic()
     pending = {asyncio.ensure_future(call): index for index, call in calls.items()}
@@ -84,7 +85,8 @@ async def gather_with_hedge(
         while pending and not (errors and stop_on_error):
             now = time.monotonic()
             if deadline is None and len(results) >= required_count:
-                deadline = now + max(min_hedge_seconds, _HEDGE_FACTOR * (now - started_at))
+                min_seconds = table.scale_timeout(min_hedge_seconds)
+                deadline = now + max(min_seconds, _HEDGE_FACTOR * (now - started_at))
             finished, _ = await asyncio.wait(
                 pending,
                 timeout=None if deadline is None else min(_POLL_SECONDS, deadline - now),
@@ -98,7 +100,8 @@ async def gather_with_hedge(
                     errors[index] = error
             if not finished and (
                 time.monotonic() >= (deadline or 0)
-                or min(map(table.get_health_age, pending.values())) > max_heartbeat_age
+                or min(map(table.get_health_age, pending.values()))
+                > table.scale_timeout(max_heartbeat_age)
             ):
                 for index in pending.values():
                     table.record_timeout(index)

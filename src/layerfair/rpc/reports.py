@@ -1,8 +1,9 @@
 """What each server reports about itself and its links, in its heartbeats."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from layerfair.protocol.status import ProblemCode, ServerProblem
+from layerfair.rpc.lag import Resource
 
 Link = tuple[int, int]
 """The indexes of the source and the target of requests. (i, i) is server i itself."""
@@ -36,8 +37,6 @@ class ServerHealth:
     problems: tuple[ServerProblem, ...] = ()
     disk_latency_seconds: float = 0.0
     """The median duration of the latest synced probe writes."""
-    is_too_slow_to_lead: bool = False
-    """Its disk is fast enough for the stages, but delays each of a round's many transactions."""
     is_too_full_to_coordinate: bool = False
     """Its disk has no room for building a candidate."""
     worker_restart_count: int = 0
@@ -51,13 +50,25 @@ class ServerHealth:
     etcd_blocked_indexes: tuple[int, ...] = ()
     """The servers to whose `etcd_peer_port` it cannot connect."""
     slow_indexes: tuple[int, ...] = ()
-    """The servers to which its latest bandwidth probe failed."""
+    """The servers to which its links are slow, as judged by `lag.judge_probe`."""
+    stalled_indexes: tuple[int, ...] = ()
+    """The servers to which its latest bandwidth probe timed out."""
     is_responsive: bool = False
     """It has just answered its own bandwidth probe quickly, so its load delays no other one."""
     lagging_indexes: tuple[int, ...] = ()
     """The servers that are in backoff, after exceeding the hedge time of one of its requests."""
     failed_links: tuple[Link, ...] = ()
     """The links that are in backoff, after a stage that it coordinated failed on them."""
+
+    probe_ranges: dict[Resource, tuple[float, float]] = field(default_factory=dict)
+    """The seconds of its shortest and longest recent probes. For links, those to a majority."""
+    round_trip_seconds: float = 0.0
+    """To the most distant server that is up."""
+    slow_resources: tuple[Resource, ...] = ()
+    """Whether its CPU and its disk are slow."""
+    is_cpu_undecided: bool = False
+    is_saturated: bool = False
+    """Its network traffic is, or just was, near the capacity of most servers' links."""
 
     running_stage_ids: tuple[str, ...] = ()
     """The stages of rounds that it has been computing for a second or longer."""

@@ -26,16 +26,21 @@ class Roles:
     """The servers that compute a round if this one coordinates: a majority, or none."""
     storage_indexes: tuple[int, ...]
     """The servers that this one writes to, and prefers to read from: a majority, or none."""
+    straggler_indexes: frozenset[int]
+    """The servers that every role omits, because their CPU, disk or links are slow.
+
+    A majority remains without them. Nothing should wait for these while the others succeed.
+    """
     bypassed_indexes: frozenset[int]
-    """The servers that are not among those because their links to this one are slow."""
+    """The servers that are not among those because their links to this one are stalled."""
     leader_indexes: tuple[int, ...]
     """The servers that may lead etcd next, if this one leads it now."""
     is_leader_stalled: bool
-    has_slow_links: bool
+    has_stalled_links: bool
     has_fast_majority: bool
-    """Some majority, with or without this server, is fully connected by links that are not slow."""
+    """Some majority, with or without this server, is fully connected without a stalled link."""
     is_congested: bool
-    """Slow links make this server worse for members than another, so it refuses their transfers."""
+    """Stalled links make this server worse for members than another, so it refuses them."""
 
     @property
     def can_serve_members(self) -> bool:
@@ -62,51 +67,63 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
         return _select_group(reports, own_index, majority_count, required_index, conflict_classes)
 
     cut_links = list_links(lambda report: report.down_indexes + report.blocked_indexes)
-    slow_links = list_links(lambda report: report.slow_indexes)
+    stalled_links = list_links(lambda report: report.stalled_indexes)
     # After a partition, a peer that still lists this server as down has not probed it again.
     stale_links = {(i, own_index) for i in reports if own_index in reports[i].down_indexes}
-    slow_peers = _list_peers(set(slow_links) - stale_links, own_index)
+    stalled_peers = _list_peers(set(stalled_links) - stale_links, own_index)
     etcd_cut_peers = _list_peers(list_links(lambda report: report.etcd_blocked_indexes), own_index)
     failing_disks = list_servers(lambda report: report.has_problem("disk_failing"))
     failing_servers = failing_disks + list_servers(lambda report: report.has_stalled_workers)
     # Until an attempt has failed, a disk's reserve may suffice for the round.
     full_disks = list_servers(lambda r: own.failed_attempt_count > 0 and r.has_problem("disk_full"))
 
-    participants = select_group(
-        own_index, cut_links, failing_servers, slow_links, full_disks, own.failed_links
-    )
-    followers = select_group(own_index, cut_links + _exclude_servers(etcd_cut_peers), slow_links)
+    stragglers: frozenset[int] = frozenset()
+    lags = [
+        list_links(lambda report: report.slow_indexes),
+        list_servers(lambda report: "disk" in report.slow_resources),
+        list_servers(lambda report: "cpu" in report.slow_resources),
+    ]
+    defects = cut_links, failing_servers, stalled_links, full_disks, own.failed_links
+    if suspects := {index for links in lags for link in links for index in link}:
+        usable, fast = select_group(None, *defects), select_group(None, *defects, *lags)
+        stragglers = frozenset(suspects).intersection(usable.indexes).difference(fast.indexes)
+    omitted = _exclude_servers(stragglers)
+
+    participants = select_group(own_index, *defects, omitted)
+    followers = select_group(own_index, cut_links + _exclude_servers(etcd_cut_peers), stalled_links)
     # An object that any majority stores is readable from any other, so only own links matter.
     storage = select_group(
         None,
         _exclude_servers(own.blocked_indexes),
-        _exclude_servers(slow_peers),
+        _exclude_servers(stalled_peers),
         failing_servers,
+        omitted,
         _exclude_servers(own.lagging_indexes),
     )
     is_leader_stalled = sum(r.is_metadata_slow for r in reports.values()) >= majority_count
     is_slow_follower = own.is_metadata_slow and own.has_metadata_contact and not is_leader_stalled
-    # A change of coordinator would discard the running attempt, which can take minutes.
-    is_too_slow_to_lead = own.is_too_slow_to_lead and not own.is_publishing
-    has_slow_disk = is_too_slow_to_lead or own.has_problem("disk_failing")
+    has_failing_disk = own.has_problem("disk_failing")
     peer_ranks = {i: r.ranks for i, r in reports.items() if r.ranks and i != own_index}
     leader_ranks = {index: other.leader for index, other in peer_ranks.items()}
     # Such a leader is about to be replaced, so members need not leave its followers.
-    is_leader_slow = server_count - len(_list_peers(slow_links, own.leader_index)) < majority_count
+    is_leader_cut_off = (
+        server_count - len(_list_peers(stalled_links, own.leader_index)) < majority_count
+    )
     ranks = Ranks(
         coordinator=(
             not participants.indexes,
             not own.has_metadata_contact,
             *participants.rank[1:],
-            own.leader_index in slow_peers | etcd_cut_peers,
+            own.leader_index in stalled_peers | etcd_cut_peers,
+            # A change of coordinator would discard the running attempt, which can take minutes.
             is_slow_follower and not own.is_publishing,
             own.is_too_full_to_coordinate and not own.is_publishing,
-            has_slow_disk,
+            has_failing_disk,
         ),
-        leader=(*followers.rank, has_slow_disk),
+        leader=(*followers.rank, has_failing_disk, own_index in stragglers),
         member_traffic=(
             *storage.rank[:2],
-            own.leader_index in slow_peers and not is_leader_slow,
+            own.leader_index in stalled_peers and not is_leader_cut_off,
             is_slow_follower,
         ),
     )
@@ -121,15 +138,16 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
         and all(ranks.coordinator <= other.coordinator for other in peer_ranks.values()),
         participant_indexes=participants.indexes,
         storage_indexes=storage.indexes,
-        bypassed_indexes=frozenset(slow_peers).difference(storage.indexes),
+        straggler_indexes=stragglers,
+        bypassed_indexes=frozenset(stalled_peers).difference(storage.indexes),
         leader_indexes=_list_leaders(
             own_index, server_count, leader_ranks | {own_index: ranks.leader}, etcd_cut_peers
         ),
         is_leader_stalled=is_leader_stalled,
-        has_slow_links=bool(slow_peers),
+        has_stalled_links=bool(stalled_peers),
         has_fast_majority=not any(min([ranks.leader, *leader_ranks.values()])[:2]),
         # A saturated link also delays heartbeats, so the better peers may appear to be down.
-        is_congested=has_better_peer if storage.indexes else bool(slow_peers),
+        is_congested=has_better_peer if storage.indexes else bool(stalled_peers),
     )
 
 

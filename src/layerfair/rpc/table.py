@@ -5,6 +5,7 @@ The reports only steer work away from failed servers. No safety property depends
 
 import ctypes
 import time
+from collections.abc import Iterable
 from dataclasses import replace
 from enum import IntEnum
 from multiprocessing.sharedctypes import RawArray, RawValue
@@ -14,6 +15,7 @@ from layerfair._support.serialization import decode_json, encode_json
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc.backoff import Backoff
+from layerfair.rpc.lag import ProbeRange, Resource, get_reference, get_timeout_factor
 from layerfair.rpc.reports import ServerHealth
 from layerfair.rpc.roles import Reports, Roles, assign_roles
 
@@ -38,7 +40,6 @@ class _Row(ctypes.Structure):
         ("outage_count", ctypes.c_int64),
         ("probe_request", ctypes.c_int8),
         ("backoff", Backoff),
-        ("transferred_bytes", ctypes.c_int64),
         ("written_at", ctypes.c_double),
         ("write_count", ctypes.c_int64),
         ("buffers", ctypes.c_char * _MAX_HEALTH_BYTES * 2),
@@ -107,16 +108,22 @@ class PeerTable:
         """Start the backoff of a server that exceeded a hedge time."""
         self._rows[server_index].backoff.record_failure(time.monotonic())
 
-    def record_transfer(self, server_index: int, byte_count: int) -> None:
-        """Count the bytes of a finished request. Concurrent processes may lose an increment."""
-        self._rows[server_index].transferred_bytes += byte_count
+    def get_reference(self, resource: Resource, indexes: Iterable[int] | None = None) -> ProbeRange:
+        """Return the durations within which a majority of servers have finished their probes."""
+        if indexes is None:
+            # A server with stalled links receives no reports, and compares them with earlier ones.
+            indexes = range(self.server_count) if resource == "link" else self.list_up()
+        ranges = [self.get_health(index).probe_ranges.get(resource, (0, 0)) for index in indexes]
+        return get_reference(ranges, self.majority_count)
 
-    def get_transferred_bytes(self, server_index: int) -> int:
-        return int(self._rows[server_index].transferred_bytes)
+    def scale_timeout(self, seconds: float) -> float:
+        """Extend a timeout of `timing.py` if most servers are distant, saturated or overloaded."""
+        return seconds * get_timeout_factor(self.get_reference("cpu"), self.get_reference("link"))
 
-    def request_probe(self, server_index: int, request: ProbeRequest = ProbeRequest.BOTH) -> None:
-        row = self._rows[server_index]
-        row.probe_request = max(row.probe_request, request)
+    def request_probes(self, request: ProbeRequest = ProbeRequest.BOTH) -> None:
+        """Have every link probed, since one is slow only in comparison with the others."""
+        for row in self._rows:
+            row.probe_request = max(row.probe_request, request)
 
     def pop_probe_request(self, server_index: int) -> ProbeRequest:
         row = self._rows[server_index]

@@ -1,11 +1,11 @@
 """The timeouts of failure detection, as multiples of the heartbeat interval. See docs/health.md.
 
 They decide only when work moves to another server. No safety property depends on them.
+Whether a server is slow is decided in `lag.py`, by comparison with the others.
 """
 
 HEARTBEAT_SECONDS = 0.25
 SLOW_REQUEST_SECONDS = 2 * HEARTBEAT_SECONDS
-"""A request that takes longer has the bandwidth of its link probed."""
 DUPLICATE_SECONDS = 4 * HEARTBEAT_SECONDS
 """Packet loss can stall one connection for seconds, so a request is then repeated on another."""
 SETTLING_SECONDS = 4 * HEARTBEAT_SECONDS
@@ -13,6 +13,7 @@ SETTLING_SECONDS = 4 * HEARTBEAT_SECONDS
 MAX_WRITE_SILENCE_SECONDS = 5 * HEARTBEAT_SECONDS
 """A write does not wait for a server whose last heartbeat is older."""
 BANDWIDTH_PROBE_SECONDS = 6 * HEARTBEAT_SECONDS
+"""A bandwidth probe times out once it has exceeded its limit by this much."""
 FAILURE_SECONDS = 8 * HEARTBEAT_SECONDS
 """The timeout of a heartbeat, and of a connection to a probed port."""
 METADATA_PROBE_SECONDS = 10 * HEARTBEAT_SECONDS

@@ -136,12 +136,9 @@ class ControlPlane:
             has_metadata_contact=monitor.has_contact,
             is_metadata_slow=monitor.is_slow(),
             leader_index=monitor.leader_index,
-            blocked_indexes=self._links.list_blocked("peer_port"),
-            etcd_blocked_indexes=self._links.list_blocked("etcd_peer_port"),
-            slow_indexes=self._links.list_slow(),
-            is_responsive=self._links.is_responsive,
         )
-        report = self._health.complete_report(self._model.complete_report(report))
+        report = self._model.complete_report(self._links.complete_report(report))
+        report = self._health.complete_report(report)
         if detail := describe_certificate_problem(self._node.config):
             problem = ServerProblem(code="unreachable", detail=detail)
             report = replace(report, problems=(*report.problems, problem))

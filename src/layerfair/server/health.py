@@ -17,6 +17,8 @@ from layerfair.errors import UnavailableError
 from layerfair.processes.supervision import SupervisedWorker
 from layerfair.protocol.status import ProblemCode, ServerProblem
 from layerfair.rpc import ServerHealth
+from layerfair.rpc.lag import Resource, get_limit
+from layerfair.server.lag_monitor import SLOW_PROBLEM_CODES, LagMonitor
 from layerfair.server.node import Node
 from layerfair.storage.maintenance import ShardMaintainer
 
@@ -26,17 +28,18 @@ _MAX_DISK_PROBE_SECONDS = 10.0
 _DISK_PROBE_WRITE_COUNT = 3
 _DISK_PROBE_SPACING_SECONDS = 0.1
 _LATENCY_RESOLUTION_SECONDS = 0.01
-_MIN_SLOW_DISK_SECONDS = 0.5
-# A frozen disk never yields a median, so one pending write has this multiple of the limits.
+_MIN_FAILING_DISK_SECONDS = 0.5
+"""A slow disk that exceeds this is omitted at once, without further probes."""
+# A frozen disk never yields a median, so one pending write has this multiple of the limit.
 _PENDING_WRITE_RATIO = 10
-# When every disk is slow the cluster is loaded, and omitting a server would add load.
-_SLOW_DISK_FACTOR = 4
-# The limit for leading, and for the recovery of a failing disk, which gets faster once avoided.
-_MAX_FAST_DISK_SECONDS = 0.1
-_MAX_LEADER_SLOW_PROBE_COUNT = 1
 _DISK_PROBE_CONTENT = bytes(512)
 _DISK_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 _DISK_SLOW_DETAIL = "writes to the disk take far longer than on the other servers"
+_SLOW_DETAILS: dict[Resource, str] = {
+    "cpu": "it waits far longer for its CPU than the other servers",
+    "disk": "its disk is far slower than the other servers'",
+    "link": "a link between it and another server is far slower than the others, or loses packets",
+}
 _NO_MAJORITY_DETAIL = "it reaches no majority of servers"
 _SLOW_NETWORK_DETAIL = "its links to other servers are slow"
 _DISK_FULL_DETAIL = "too little disk space is free to store updates"
@@ -55,8 +58,6 @@ class HealthMonitor:
     task_failures: TaskFailures = field(default_factory=TaskFailures)
     _details: dict[ProblemCode, str] = field(default_factory=dict)
     _disk_latency_seconds: float = 0.0
-    _slow_probe_count: int = 0
-    """The consecutive probes that exceeded `_MAX_FAST_DISK_SECONDS`."""
     _free_disk_bytes: int = 0
     _directory_error: OSError | None = None
     _metadata_bytes: int = 0
@@ -64,6 +65,9 @@ class HealthMonitor:
     _has_been_ready: bool = False
     # The default executor's queue would count as disk latency.
     _disk_executor: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(1))
+
+    def __post_init__(self) -> None:
+        self._lags = LagMonitor(self.node.table)
 
     async def probe_disk(self) -> None:
         probe = asyncio.create_task(self._measure_disk_latency())
@@ -77,10 +81,10 @@ class HealthMonitor:
             self._disk_latency_seconds = await probe
             if self._directory_error:
                 raise self._directory_error
-            is_slow = self._is_disk_slower_than(_MAX_FAST_DISK_SECONDS)
-            self._slow_probe_count = self._slow_probe_count + 1 if is_slow else 0
-            is_still_failing = is_slow and "disk_failing" in self._details
-            if is_still_failing or self._is_disk_slower_than(_MIN_SLOW_DISK_SECONDS):
+            self._lags.record_probe("disk", self._disk_latency_seconds)
+            # A failing disk gets faster once it is avoided, so it must recover fully.
+            min_seconds = 0 if "disk_failing" in self._details else _MIN_FAILING_DISK_SECONDS
+            if self._is_disk_slower_than(min_seconds):
                 failure = _DISK_SLOW_DETAIL
         except OSError as error:
             is_full = error.errno in _DISK_FULL_ERRORS
@@ -121,7 +125,7 @@ class HealthMonitor:
         outage = None if report.is_ready else self._describe_metadata_outage(report)
         self._set_problem("metadata_unavailable", outage)
         report = replace(
-            report,
+            self._lags.complete_report(report),
             is_complete=self.maintainer.is_complete,
             missing_shard_count=self.maintainer.missing_shard_count,
             has_unverified_shards=self.maintainer.has_unverified_shards,
@@ -129,7 +133,6 @@ class HealthMonitor:
             free_disk_bytes=self._free_disk_bytes - self._free_disk_bytes % 2**20,
             metadata_bytes=self._metadata_bytes,
             disk_latency_seconds=round(self._disk_latency_seconds, 2),
-            is_too_slow_to_lead=self._slow_probe_count > _MAX_LEADER_SLOW_PROBE_COUNT,
             problems=self._list_problems(),
             worker_restart_count=sum(
                 worker.restart_count for workers in self.workers.values() for worker in workers
@@ -144,6 +147,9 @@ class HealthMonitor:
         has_majority = bool(roles.storage_indexes)
         self._set_problem("no_majority", None if has_majority else _NO_MAJORITY_DETAIL)
         self._set_problem("slow_network", _SLOW_NETWORK_DETAIL if roles.is_congested else None)
+        causes = report.slow_resources or ("link",) * (own_index in roles.straggler_indexes)
+        for resource, code in SLOW_PROBLEM_CODES.items():
+            self._set_problem(code, _SLOW_DETAILS[resource] if resource in causes else None)
         is_ready = report.is_ready and roles.can_serve_members
         self._has_been_ready |= is_ready
         if not is_ready:  # Every task fails then, and another problem names the cause.
@@ -182,14 +188,9 @@ class HealthMonitor:
     def _is_disk_slower_than(self, min_seconds: float) -> bool:
         """Return whether the latency exceeds `min_seconds`, and far exceeds the other servers'."""
         table, own_index = self.node.table, self.node.config.server_index
-        latencies = [
-            table.get_health(index).disk_latency_seconds
-            for index in table.list_up()
-            if index != own_index
-        ]
-        return bool(latencies) and self._disk_latency_seconds > max(
-            min_seconds, _SLOW_DISK_FACTOR * statistics.median_low(latencies)
-        )
+        reference = table.get_reference("disk", set(table.list_up()) - {own_index})
+        limit = max(min_seconds, get_limit("disk", reference))
+        return reference.longest > 0 and self._disk_latency_seconds > limit
 
     async def _measure_disk_latency(self) -> float:
         """Return the median duration of a few synced writes, in seconds.
@@ -215,7 +216,7 @@ class HealthMonitor:
                 latency = max(statistics.median(durations), durations[index] / _PENDING_WRITE_RATIO)
                 if latency > self._disk_latency_seconds:
                     self._disk_latency_seconds = latency
-                    if self._is_disk_slower_than(_MIN_SLOW_DISK_SECONDS):
+                    if self._is_disk_slower_than(_MIN_FAILING_DISK_SECONDS):
                         self._set_problem("disk_failing", _DISK_SLOW_DETAIL)
                 await asyncio.sleep(_DISK_PROBE_SPACING_SECONDS)
             durations[index] = write.result()

@@ -2,21 +2,22 @@
 
 import asyncio
 import logging
-import math
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 from aiohttp import web
 
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever
-from layerfair._support.sockets import is_awaiting_acknowledgement, reset_connection
+from layerfair._support.sockets import get_round_trip_seconds, reset_connection
 from layerfair.config import ServerAddress, ServerConfig
-from layerfair.rpc import PeerClient, PeerError
+from layerfair.rpc import PeerClient, ServerHealth
 from layerfair.rpc.backoff import Backoff
 from layerfair.rpc.hedging import call_with_duplicate
+from layerfair.rpc.lag import Lag, Probe, get_limit, get_reference, judge_probe
 from layerfair.rpc.table import ProbeRequest
 from layerfair.rpc.timing import (
     BANDWIDTH_PROBE_SECONDS,
@@ -25,19 +26,17 @@ from layerfair.rpc.timing import (
     SLOW_REQUEST_SECONDS,
     STALE_SECONDS,
 )
+from layerfair.server.link_bandwidth import PROBE_PATH, REVERSE_PROBE_PATH, BandwidthProbe, Transfer
 
 logger = logging.getLogger(__name__)
 
-_PROBE_PATH = "/probe"
-_REVERSE_PROBE_PATH = "/probe/reverse"
-# Within BANDWIDTH_PROBE_SECONDS, that needs 4 Mbit/s.
-_PROBE_BYTES = 768 * 1024
-# Several packets of full size, which a path with a wrong MTU drops while heartbeats pass.
-_CONTROL_PROBE_BYTES = 32 * 1024
-# A link that carries this much for other requests while a probe times out is busy, not slow.
-_BUSY_LINK_BYTES = 4 << 20
 _CONNECTION_DUPLICATE_COUNT = 3
-_SAMPLE_COUNT = 16
+_ROUND_TRIP_COUNT = 5
+# Routine probes occupy a link for at most about this share of the time.
+_MAX_PROBE_SHARE = 0.05
+_MAX_PAUSE_SECONDS = 15.0
+# Probes of different links start at most this far apart, so that fast ones never overlap.
+_STAGGER_SECONDS = 0.15
 
 
 async def _answer_probe(request: web.Request) -> web.Response:
@@ -46,22 +45,24 @@ async def _answer_probe(request: web.Request) -> web.Response:
 
 
 def create_probe_route() -> web.RouteDef:
-    return web.post(_PROBE_PATH, _answer_probe)
+    return web.post(PROBE_PATH, _answer_probe)
 
 
 @dataclass
 class _LinkProbe:
-    """Probes the link to one other server. Its two clients send no other request."""
+    """Probes the link to one other server."""
 
     config: ServerConfig
     server_index: int
     peers: PeerClient
     control: PeerClient
+    start_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     blocked_port_names: set[str] = field(default_factory=set)
-    is_slow: bool = False
+    lag: Lag = field(default_factory=Lag)
     may_be_cut: bool = False
-    """No heartbeat has arrived during any probe since `is_slow` was set."""
-    started_at: float = -math.inf
+    """The latest probe timed out, and no heartbeat arrived meanwhile."""
+    started_at: float = float("-inf")
+    round_trips: deque[float] = field(default_factory=lambda: deque(maxlen=_ROUND_TRIP_COUNT))
     _timeout_count: int = 0
     """The consecutive probes that timed out while this server was responsive."""
     backoff: Backoff = field(default_factory=Backoff)
@@ -71,6 +72,14 @@ class _LinkProbe:
     @property
     def _server(self) -> ServerAddress:
         return self.config.servers[self.server_index]
+
+    @property
+    def round_trip_seconds(self) -> float:
+        return min(self.round_trips, default=0.0)
+
+    @property
+    def bandwidth(self) -> BandwidthProbe:
+        return BandwidthProbe(self.server_index, self.peers, self.control)
 
     async def probe_peer_port(self) -> None:
         # A server that starts would otherwise count as blocked until the next probe.
@@ -90,6 +99,12 @@ class _LinkProbe:
             transport, _ = await loop.create_connection(asyncio.Protocol, address, port)
             peer_name = transport.get_extra_info("peername")
             self._ip_addresses[endpoint] = peer_name[0] if peer_name else host
+            seconds = get_round_trip_seconds(transport.get_extra_info("socket"))
+            # The queue of a slow link would otherwise pass for distance.
+            if port_name == "peer_port" and not (
+                self.lag.is_slow and seconds > self.round_trip_seconds
+            ):
+                self.round_trips.append(seconds)
             reset_connection(transport)
 
         with suppress(OSError):
@@ -105,68 +120,54 @@ class _LinkProbe:
             await asyncio.sleep(FAILURE_SECONDS - HEARTBEAT_SECONDS)
 
     async def probe_bandwidth_if_due(self) -> None:
-        """Probe after a slow request, and after each backoff for as long as the link is slow."""
+        """Probe after a slow request, and for as long as the link is slow or undecided."""
         table, index = self.peers.table, self.server_index
         if self.backoff.is_active(time.monotonic()):
             return
         request = table.pop_probe_request(index)
-        if not (request or self.is_slow or self._timeout_count) or not self._can_answer():
+        is_due = request or self.lag.score or self.may_be_cut or self._timeout_count
+        if not is_due or not self._can_answer():
             self._timeout_count = 0
             return
-        started_at = self.started_at = time.monotonic()
-        is_slow = await self._probe_bandwidth(request)
-        if is_slow != self.is_slow:
-            self.is_slow = self.may_be_cut = is_slow
-            self._log_change(not is_slow, "bandwidth probes")
-        # A link without heartbeats may be cut instead, and is probed as soon as they resume.
-        if is_slow and table.get_health_age(index) < BANDWIDTH_PROBE_SECONDS:
-            self.may_be_cut = False
+        previous = self.lag
+        await self._probe_bandwidth(request)
+        if self.lag.is_slow != previous.is_slow:
+            self._log_change(previous.is_slow, "bandwidth probes")
+        if self.lag.is_slow and not self.lag.is_undecided:
             self.backoff.record_failure(time.monotonic())
-        # Bounds the traffic of probes.
-        await asyncio.sleep(started_at + BANDWIDTH_PROBE_SECONDS - time.monotonic())
+        if self.lag.score > previous.score and not self.lag.is_slow:
+            table.request_probes()  # The reference must be as recent as the suspect's probes.
+        if self.lag.score == previous.score and not self.may_be_cut:
+            pause = table.get_reference("link").shortest / _MAX_PROBE_SHARE
+            pause = min(max(pause, FAILURE_SECONDS), _MAX_PAUSE_SECONDS)
+            await asyncio.sleep(self.started_at + pause - time.monotonic())
 
-    async def _probe_bandwidth(self, request: ProbeRequest) -> bool:
-        """Return whether the link is slow. A probe that waits for a busy process shows nothing."""
+    async def _probe_bandwidth(self, request: ProbeRequest) -> None:
         table, index = self.peers.table, self.server_index
-        busy_threshold = table.get_transferred_bytes(index) + _BUSY_LINK_BYTES
-        network_wait_count = 0
+        limit = get_limit("link", table.get_reference("link"), self.round_trip_seconds)
+        timeout = min(limit, _MAX_PAUSE_SECONDS) + BANDWIDTH_PROBE_SECONDS
+        async with self.start_lock:
+            self.started_at = time.monotonic()
+            task = asyncio.create_task(self.bandwidth.measure_transfer(request, timeout))
+            await asyncio.wait([task], timeout=_STAGGER_SECONDS)
+        transfer = await task
+        is_stalled = self._detect_stall(transfer, timeout)
+        # Such a link is probed again as soon as heartbeats resume.
+        self.may_be_cut = is_stalled and table.get_health_age(index) >= BANDWIDTH_PROBE_SECONDS
+        if not self.may_be_cut and (is_stalled or not transfer.error):
+            seconds = timeout if is_stalled else transfer.network_seconds
+            probe = Probe(seconds, self.round_trip_seconds, transfer.is_saturated, is_stalled)
+            self.lag = judge_probe(self.lag, "link", probe, table.get_reference("link"))
 
-        async def sample_sockets() -> None:
-            nonlocal network_wait_count
-            while True:
-                await asyncio.sleep(BANDWIDTH_PROBE_SECONDS / _SAMPLE_COUNT)
-                connections = (*self.peers.sockets, *self.control.sockets)
-                network_wait_count += any(map(is_awaiting_acknowledgement, connections))
-
-        sampler = asyncio.create_task(sample_sockets())
-        try:
-            await self.send_probe(request)
-        except PeerError as error:
-            if table.get_transferred_bytes(index) < busy_threshold:
-                # A TCP proxy acknowledges packets at once, however slowly it forwards them.
-                own, peer = map(table.get_health, (self.config.server_index, index))
-                is_counted = own.is_responsive and isinstance(error.__cause__, TimeoutError)
-                self._timeout_count = self._timeout_count + 1 if is_counted else 0
-                is_throttled = self._timeout_count > 1 and peer.is_responsive
-                return self.is_slow or is_throttled or 2 * network_wait_count >= _SAMPLE_COUNT
-        finally:
-            sampler.cancel()
-        self._timeout_count = 0
-        return False
-
-    async def send_probe(self, request: ProbeRequest) -> None:
-        query = {"server_index": self.config.server_index}
-        control_path = _REVERSE_PROBE_PATH if request == ProbeRequest.BOTH else _PROBE_PATH
-        calls = {
-            self.peers: (_PROBE_PATH, _PROBE_BYTES),
-            self.control: (control_path, _CONTROL_PROBE_BYTES),
-        }
-        await gather_or_cancel(
-            client.request_unconditionally(
-                self.server_index, path, bytes(size), query, BANDWIDTH_PROBE_SECONDS
-            )
-            for client, (path, size) in calls.items()
-        )
+    def _detect_stall(self, transfer: Transfer, timeout: float) -> bool:
+        """Return whether the probe timed out on the network, rather than on a busy process."""
+        ends = self.config.server_index, self.server_index
+        own, peer = map(self.peers.table.get_health, ends)
+        has_timed_out = bool(transfer.error and isinstance(transfer.error.__cause__, TimeoutError))
+        # A TCP proxy acknowledges packets at once, however slowly it forwards them.
+        self._timeout_count = self._timeout_count + 1 if has_timed_out and own.is_responsive else 0
+        is_throttled = self._timeout_count > 1 and peer.is_responsive
+        return has_timed_out and (is_throttled or 2 * transfer.network_seconds >= timeout)
 
     def _can_answer(self) -> bool:
         table, index = self.peers.table, self.server_index
@@ -183,13 +184,13 @@ class LinkProbes:
     """Probes the links to all other servers."""
 
     def __init__(self, config: ServerConfig, peers: PeerClient) -> None:
-        create_client = partial(PeerClient, config, peers.table)
+        create_client, lock = partial(PeerClient, config, peers.table), asyncio.Lock()
         self._probes = [
-            _LinkProbe(config, index, create_client("peer_port"), create_client("control_port"))
-            for index in range(len(config.servers))
+            _LinkProbe(config, i, create_client("peer_port"), create_client("control_port"), lock)
+            for i in range(len(config.servers))
         ]
         self._loopback = self._probes.pop(config.server_index)
-        self.is_responsive = False
+        self._is_responsive = False
         self._peers = peers
         self._had_fast_majority = False
 
@@ -197,21 +198,31 @@ class LinkProbes:
         """Only a sender can tell a slow link from a busy receiver, so each end probes the other."""
 
         async def request_reverse_probe(request: web.Request) -> web.Response:
-            index = int(request.query["server_index"])
-            self._peers.table.request_probe(index, ProbeRequest.OUTGOING)
+            self._peers.table.request_probes(ProbeRequest.OUTGOING)
             return await _answer_probe(request)
 
-        return web.post(_REVERSE_PROBE_PATH, request_reverse_probe)
+        return web.post(REVERSE_PROBE_PATH, request_reverse_probe)
 
-    def list_blocked(self, port_name: str) -> tuple[int, ...]:
-        return tuple(p.server_index for p in self._probes if port_name in p.blocked_port_names)
+    def complete_report(self, report: ServerHealth) -> ServerHealth:
+        table = self._peers.table
 
-    def list_slow(self) -> tuple[int, ...]:
-        return tuple(
-            probe.server_index
-            for probe in self._probes
-            if probe.is_slow
-            and not (probe.may_be_cut and self._peers.table.is_up(probe.server_index))
+        def list_indexes(has_defect: Callable[[_LinkProbe], bool]) -> tuple[int, ...]:
+            return tuple(probe.server_index for probe in self._probes if has_defect(probe))
+
+        up_probes = [probe for probe in self._probes if table.is_up(probe.server_index)]
+        ranges = [probe.lag.get_range("link") for probe in up_probes]
+        return replace(
+            report,
+            blocked_indexes=list_indexes(lambda p: "peer_port" in p.blocked_port_names),
+            etcd_blocked_indexes=list_indexes(lambda p: "etcd_peer_port" in p.blocked_port_names),
+            slow_indexes=list_indexes(lambda probe: probe.lag.is_slow),
+            stalled_indexes=list_indexes(
+                lambda p: p.lag.is_stalled or (p.may_be_cut and not table.is_up(p.server_index))
+            ),
+            probe_ranges=report.probe_ranges
+            | {"link": get_reference(ranges, max(1, table.majority_count - 1))},
+            round_trip_seconds=round(max((p.round_trip_seconds for p in up_probes), default=0), 2),
+            is_responsive=self._is_responsive,
         )
 
     async def run(self) -> None:
@@ -225,24 +236,24 @@ class LinkProbes:
             await gather_or_cancel(repeat_forever(step, HEARTBEAT_SECONDS) for step in steps)
         finally:
             for probe in (*self._probes, self._loopback):
-                await probe.peers.close()
-                await probe.control.close()
+                await probe.bandwidth.close()
 
     async def _probe_loopback(self) -> None:
         """While links are being probed, measure how long this server's own processes take."""
-        now, is_responsive = time.monotonic(), False
-        if any(now - probe.started_at < STALE_SECONDS for probe in self._probes):
-            with suppress(PeerError):
-                await self._loopback.send_probe(ProbeRequest.OUTGOING)
-                is_responsive = time.monotonic() - now < SLOW_REQUEST_SECONDS
-            self.is_responsive = is_responsive
+        now, probe = time.monotonic(), self._loopback.bandwidth
+        if any(now - other.started_at < STALE_SECONDS for other in self._probes):
+            transfer = await probe.measure_transfer(ProbeRequest.OUTGOING, BANDWIDTH_PROBE_SECONDS)
+            self._is_responsive = (
+                not transfer.error and time.monotonic() - now < SLOW_REQUEST_SECONDS
+            )
             await asyncio.sleep(now + BANDWIDTH_PROBE_SECONDS - time.monotonic())
         else:
-            self.is_responsive = False
+            self._is_responsive = False
 
     async def _reset_backoffs_if_due(self) -> None:
         """A new fault can make a link necessary that has recovered since its latest probe."""
-        has_fast_majority = not self.list_slow() or self._peers.get_roles().has_fast_majority
+        has_stall = any(probe.lag.is_stalled for probe in self._probes)
+        has_fast_majority = not has_stall or self._peers.get_roles().has_fast_majority
         if self._had_fast_majority and not has_fast_majority:
             for probe in self._probes:
                 probe.backoff = Backoff()

@@ -10,6 +10,7 @@ from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerTable
 from layerfair.rpc.backoff import Backoff
+from layerfair.rpc.lag import estimate_read_seconds
 from layerfair.rpc.succession import LeaderSuccession
 from layerfair.rpc.timing import (
     FAILURE_SECONDS,
@@ -21,10 +22,6 @@ from layerfair.rpc.timing import (
 )
 from layerfair.supervisor.leadership import EtcdLeadership, RaftStatus
 from layerfair.supervisor.stores import open_local_etcd
-
-# Generous bounds on a read's cost, in requests that stay on this server and in synced writes.
-_STATUS_REQUESTS_PER_READ = 20
-_SYNCS_PER_READ = 8
 
 
 class MetadataMonitor:
@@ -50,7 +47,8 @@ class MetadataMonitor:
         self._term = 0
 
     def is_slow(self) -> bool:
-        return time.monotonic() - (self._slow_since or math.inf) >= FAILURE_SECONDS
+        seconds = time.monotonic() - (self._slow_since or math.inf)
+        return seconds >= self._table.scale_timeout(FAILURE_SECONDS)
 
     async def run(self) -> None:
         steps = (self._probe_contact, self._transfer_leadership_if_due)
@@ -64,7 +62,7 @@ class MetadataMonitor:
         loop, started_at = asyncio.get_running_loop(), time.monotonic()
         timer = loop.call_later(SLOW_REQUEST_SECONDS, self._record_slow_read)
         try:
-            async with asyncio.timeout(METADATA_PROBE_SECONDS):
+            async with asyncio.timeout(self._table.scale_timeout(METADATA_PROBE_SECONDS)):
                 self.has_contact = await self._confirm_contact()
         except (UnavailableError, TimeoutError):
             self.has_contact = False
@@ -77,16 +75,20 @@ class MetadataMonitor:
             await asyncio.sleep(get_seconds_until_tick(2 * HEARTBEAT_SECONDS) - HEARTBEAT_SECONDS)
 
     def _estimate_load_delay(self) -> float:
-        """Return the duration of a read that busy CPUs or disks explain."""
-        disk_seconds = self._table.get_health(self._server_index).disk_latency_seconds
-        return _STATUS_REQUESTS_PER_READ * self._status_seconds + _SYNCS_PER_READ * disk_seconds
+        """Return the duration of a read that load and distance explain."""
+        own = self._table.get_health(self._server_index)
+        leader = own if self.leader_index is None else self._table.get_health(self.leader_index)
+        if own.is_saturated or leader.is_saturated:
+            return math.inf
+        return estimate_read_seconds(
+            self._status_seconds, own.disk_latency_seconds, own.round_trip_seconds
+        )
 
     def _record_slow_read(self) -> None:
         if self.leader_index is not None:
             self._slow_since = self._slow_since or time.monotonic()
             # No other request flows meanwhile, and a successor must not have slow links too.
-            for index in range(self._table.server_count):
-                self._table.request_probe(index)
+            self._table.request_probes()
 
     async def _confirm_contact(self) -> bool:
         """A read is a Raft entry, so it is skipped while nothing has changed since the last one."""

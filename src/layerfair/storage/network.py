@@ -57,7 +57,7 @@ class ShardNetwork:
         else:
             query = {"write": encode_json(write).decode()}
             send = partial(self.peers.request, server_index, APPEND_PATH, records, query)
-            await call_with_duplicate(send, DUPLICATE_SECONDS)
+            await call_with_duplicate(send, self.table.scale_timeout(DUPLICATE_SECONDS))
 
     async def read_records(self, server_index: int, addresses: list[RecordAddress]) -> Buffer:
         if server_index == self.server_index:

@@ -1,6 +1,7 @@
-"""Send members to another server while this one's links are slow.
+"""Send members to another server while this one is slow.
 
-A client fails over if a server refuses it or stops responding, but not while bytes still arrive.
+A server that is merely slow marks its responses, and finishes its transfers. One whose links have
+stalled refuses members and resets their connections, since a client waits while bytes arrive.
 """
 
 import asyncio
@@ -13,8 +14,10 @@ from aiohttp.typedefs import Handler
 from layerfair._support.concurrency import sleep_until_tick
 from layerfair._support.sockets import reset_connection
 from layerfair.errors import UnavailableError
+from layerfair.protocol.readiness import SLOW_HEADER
 from layerfair.rpc.succession import ConditionTimer
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
+from layerfair.server.lag_monitor import SLOW_PROBLEM_CODES
 from layerfair.server.node import Node
 
 # The routes that show why the server is congested, and those that an operator directs at it.
@@ -31,6 +34,10 @@ class MemberConnections:
 
     def is_congested(self) -> bool:
         return self.node.table.get_health(self.node.config.server_index).has_problem("slow_network")
+
+    def is_slow(self) -> bool:
+        health = self.node.table.get_health(self.node.config.server_index)
+        return any(problem.code in SLOW_PROBLEM_CODES.values() for problem in health.problems)
 
     def describe_refusal(self) -> str:
         name, index = self.node.config.address.name, self.node.config.server_index
@@ -51,7 +58,7 @@ class MemberConnections:
             transports = {item: item.transport for item in self._protocols if item.transport}
             self._protocols = set(transports)
             # Slow metadata alone delays new requests, but no running transfer.
-            is_due = self.is_congested() and self.node.network.peers.get_roles().has_slow_links
+            is_due = self.is_congested() and self.node.network.peers.get_roles().has_stalled_links
             if timer.measure_duration(is_due, time.monotonic()) >= SETTLING_SECONDS:
                 for transport in transports.values():
                     reset_connection(transport)
@@ -62,9 +69,12 @@ MEMBER_CONNECTIONS = web.AppKey("member_connections", MemberConnections)
 
 @web.middleware
 async def refuse_while_congested(request: web.Request, handler: Handler) -> web.StreamResponse:
+    connections = request.app[MEMBER_CONNECTIONS]
     if request.path.startswith("/v1/") and not request.path.startswith(_EXEMPT_PREFIXES):
-        connections = request.app[MEMBER_CONNECTIONS]
         if connections.is_congested():
             raise UnavailableError(connections.describe_refusal())
         connections.add_connection(request.protocol)
-    return await handler(request)
+    response = await handler(request)
+    if not response.prepared and connections.is_slow():
+        response.headers[SLOW_HEADER] = "true"
+    return response

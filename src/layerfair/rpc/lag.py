@@ -1,0 +1,148 @@
+"""Decide whether a CPU, disk or link is slow, by comparing its probes with the other servers'.
+
+Nothing here does I/O or reads a clock. The reference is what a majority of servers achieves, so a
+condition that they share, such as distance or load, is no fault. See journal/slow-servers.md.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import Literal, NamedTuple
+
+Resource = Literal["cpu", "disk", "link"]
+
+RESOLUTION_SECONDS: dict[Resource, float] = {"cpu": 0.008, "disk": 0.01, "link": 0.018}
+"""Shorter probes count as this long, since scheduling and delayed ACKs dominate them."""
+LINK_PROBE_BYTES = 1 << 20
+_SLOW_RATIO = 3
+_RECOVERED_RATIO = 2
+# TCP needs about 8 round trips for a link probe, and several times as many after a loss.
+_ROUND_TRIPS_PER_LINK_PROBE = 32
+_MIN_SATURATED_BYTES_PER_SECOND = 6e6  # Link probes alone cause nearly this much traffic.
+_RECENT_COUNT = 3
+_VERDICT_SCORE = 8
+_MAX_RECOVERY_SCORE = 8 * _VERDICT_SCORE
+_PROBATION_PROBE_COUNT = 300
+# Generous bounds on the cost of one linearizable read.
+_STATUS_REQUESTS_PER_READ = 20
+_SYNCS_PER_READ = 8
+_ROUND_TRIPS_PER_READ = 12
+# Up to these references, the timeouts of `timing.py` leave enough slack.
+_UNSCALED_CPU_SECONDS = 0.05
+_UNSCALED_LINK_SECONDS = 0.125
+_MAX_TIMEOUT_FACTOR = 16
+
+
+class ProbeRange(NamedTuple):
+    """In seconds. The shortest recent probe shows the capacity, and the longest the noise."""
+
+    shortest: float
+    longest: float
+
+
+@dataclass(frozen=True)
+class Probe:
+    seconds: float
+    round_trip_seconds: float = 0.0
+    """Of an idle link."""
+    is_saturated: bool = False
+    """An end of the link was moving so much other data that a long probe shows nothing."""
+    has_timed_out: bool = False
+
+
+@dataclass(frozen=True)
+class Lag:
+    """What the probes of one CPU, disk or link have shown."""
+
+    is_slow: bool = False
+    is_stalled: bool = False
+    """It is so slow that its latest probe timed out."""
+    score: int = 0
+    """Each slow probe adds 1 and each fast one subtracts 1. A verdict holds until this is 0."""
+    recent_seconds: tuple[float, ...] = ()
+    recovery_score: int = _VERDICT_SCORE
+    """The score of a slow resource. It doubles if that becomes slow again during its probation."""
+    probation_count: int = 0
+
+    @property
+    def is_undecided(self) -> bool:
+        """Whether the next probes may change the verdict."""
+        return self.score < self.recovery_score if self.is_slow else self.score > 0
+
+    def get_range(self, resource: Resource) -> ProbeRange:
+        """Return the shortest and longest recent probe, rounded so that reports rarely change."""
+        resolution = RESOLUTION_SECONDS[resource]
+        steps = [
+            round(4 * math.log2(max(1, seconds / resolution)))
+            for seconds in self.recent_seconds or (0,)
+        ]
+        return ProbeRange(resolution * 2 ** (min(steps) / 4), resolution * 2 ** (max(steps) / 4))
+
+
+def get_reference(ranges: Sequence[tuple[float, float]], required_count: int) -> ProbeRange:
+    """Return the bounds that `required_count` of `ranges` meet, or all if there are fewer."""
+    columns = zip(*ranges or [(0.0, 0.0)], strict=True)
+    return ProbeRange(*(max(sorted(column)[:required_count]) for column in columns))
+
+
+def get_limit(
+    resource: Resource,
+    reference: ProbeRange,
+    round_trip_seconds: float = 0.0,
+    is_slow: bool = False,
+) -> float:
+    """Return the duration above which a probe counts as slow."""
+    ratio = _RECOVERED_RATIO if is_slow else _SLOW_RATIO
+    return max(
+        ratio * max(reference.longest, RESOLUTION_SECONDS[resource]),
+        _ROUND_TRIPS_PER_LINK_PROBE * round_trip_seconds,
+    )
+
+
+def judge_probe(lag: Lag, resource: Resource, probe: Probe, reference: ProbeRange) -> Lag:
+    """Return `lag` after `probe`. `reference` is what a majority of servers achieves."""
+    lag = replace(lag, recent_seconds=(*lag.recent_seconds, probe.seconds)[-_RECENT_COUNT:])
+    is_long = probe.seconds > get_limit(resource, reference, probe.round_trip_seconds, lag.is_slow)
+    if not is_long:
+        score = max(0, lag.score - 1)
+        return replace(
+            lag,
+            is_slow=lag.is_slow and score > 0,
+            is_stalled=False,
+            score=score,
+            probation_count=max(0, lag.probation_count - 1),
+        )
+    if probe.is_saturated:
+        return lag
+    lag = replace(lag, is_stalled=probe.has_timed_out)
+    if lag.is_slow or not (probe.has_timed_out or lag.score + 1 >= _VERDICT_SCORE):
+        return replace(lag, score=min(lag.score + 1, lag.recovery_score))
+    # A resource can be slow only under the load that its verdict takes away.
+    score = min(2 * lag.recovery_score, _MAX_RECOVERY_SCORE)
+    score = score if lag.probation_count else _VERDICT_SCORE
+    return replace(
+        lag, is_slow=True, score=score, recovery_score=score, probation_count=_PROBATION_PROBE_COUNT
+    )
+
+
+def is_saturating(bytes_per_second: float, reference: ProbeRange) -> bool:
+    """Return whether a server's traffic is near the capacity of the `reference` link."""
+    probe_rate = LINK_PROBE_BYTES / max(reference.shortest, RESOLUTION_SECONDS["link"])
+    return bytes_per_second > max(probe_rate / _RECOVERED_RATIO, _MIN_SATURATED_BYTES_PER_SECOND)
+
+
+def estimate_read_seconds(
+    status_seconds: float, disk_seconds: float, round_trip_seconds: float
+) -> float:
+    """Return the duration of a metadata read that busy CPUs, busy disks and distance explain."""
+    return (
+        _STATUS_REQUESTS_PER_READ * status_seconds
+        + _SYNCS_PER_READ * disk_seconds
+        + _ROUND_TRIPS_PER_READ * round_trip_seconds
+    )
+
+
+def get_timeout_factor(cpu: ProbeRange, link: ProbeRange) -> float:
+    """Return by how much to extend timeouts, given the references of CPUs and links."""
+    factor = max(1, cpu.shortest / _UNSCALED_CPU_SECONDS, link.shortest / _UNSCALED_LINK_SECONDS)
+    return min(factor, _MAX_TIMEOUT_FACTOR)

@@ -1,0 +1,73 @@
+"""Pass the probes of this server's CPU and disk to `rpc.lag`, and measure its network traffic."""
+
+import time
+from collections import deque
+from dataclasses import dataclass, field, replace
+
+import psutil
+
+from layerfair.processes.cpu_probe import CpuProbe, get_cpu_probe
+from layerfair.protocol.status import ProblemCode
+from layerfair.rpc import PeerTable, ServerHealth
+from layerfair.rpc.lag import Lag, Probe, Resource, is_saturating, judge_probe
+from layerfair.rpc.timing import FAILURE_SECONDS, SETTLING_SECONDS
+
+SLOW_PROBLEM_CODES: dict[Resource, ProblemCode] = {
+    "cpu": "slow_cpu",
+    "disk": "slow_disk",
+    "link": "slow_link",
+}
+
+
+def _read_byte_counts() -> dict[tuple[str, str], int]:
+    """Return the bytes moved so far, by network interface and direction."""
+    return {
+        (name, direction): getattr(counters, direction)
+        for name, counters in psutil.net_io_counters(pernic=True, nowrap=False).items()
+        for direction in ("bytes_sent", "bytes_recv")
+    }
+
+
+@dataclass
+class LagMonitor:
+    table: PeerTable
+    cpu_probe: CpuProbe = field(default_factory=get_cpu_probe)
+    _lags: dict[Resource, Lag] = field(default_factory=lambda: {"cpu": Lag(), "disk": Lag()})
+    _cpu_probe_count: int = 0
+    _byte_counts: deque[tuple[float, dict[tuple[str, str], int]]] = field(default_factory=deque)
+    _saturated_until: float = 0.0
+
+    def record_probe(self, resource: Resource, seconds: float) -> None:
+        reference = self.table.get_reference(resource)
+        self._lags[resource] = judge_probe(
+            self._lags[resource], resource, Probe(seconds), reference
+        )
+
+    def complete_report(self, report: ServerHealth) -> ServerHealth:
+        if self._cpu_probe_count != self.cpu_probe.count:
+            self._cpu_probe_count = self.cpu_probe.count
+            self.record_probe("cpu", self.cpu_probe.seconds)
+        # The peers' probes are the reference, so they must be as recent as a suspect's.
+        self.cpu_probe.is_urgent = self._lags["cpu"].is_undecided or any(
+            self.table.get_health(index).is_cpu_undecided for index in self.table.list_up()
+        )
+        return replace(
+            report,
+            probe_ranges=report.probe_ranges
+            | {resource: lag.get_range(resource) for resource, lag in self._lags.items()},
+            slow_resources=tuple(resource for resource, lag in self._lags.items() if lag.is_slow),
+            is_cpu_undecided=self._lags["cpu"].is_undecided,
+            is_saturated=self._measure_saturation(),
+        )
+
+    def _measure_saturation(self) -> bool:
+        """Count all traffic of the machine, since members and etcd share the peers' links."""
+        now, counts = time.monotonic(), _read_byte_counts()
+        self._byte_counts.append((now, counts))
+        while now - self._byte_counts[0][0] >= SETTLING_SECONDS:
+            counted_at, previous = self._byte_counts.popleft()
+            increases = (counts[key] - previous[key] for key in counts.keys() & previous.keys())
+            reference = self.table.get_reference("link")
+            if is_saturating(max(increases, default=0) / (now - counted_at), reference):
+                self._saturated_until = now + FAILURE_SECONDS
+        return now < self._saturated_until
