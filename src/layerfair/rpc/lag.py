@@ -9,9 +9,15 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Literal, NamedTuple
 
-Resource = Literal["cpu", "disk", "link"]
+Resource = Literal["cpu", "timer", "disk", "link"]
+"""What a probe times: a computation, a timer's lateness, a synced write or a bulk transfer."""
 
-RESOLUTION_SECONDS: dict[Resource, float] = {"cpu": 0.008, "disk": 0.01, "link": 0.018}
+RESOLUTION_SECONDS: dict[Resource, float] = {
+    "cpu": 0.008,
+    "timer": 0.003,
+    "disk": 0.01,
+    "link": 0.018,
+}
 """Shorter probes count as this long, since scheduling and delayed ACKs dominate them."""
 LINK_PROBE_BYTES = 1 << 20
 _SLOW_RATIO = 3

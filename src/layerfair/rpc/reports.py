@@ -65,7 +65,7 @@ class ServerHealth:
     round_trip_seconds: float = 0.0
     """To the most distant server that is up."""
     slow_resources: tuple[Resource, ...] = ()
-    """Whether its CPU and its disk are slow."""
+    """Which of its own resources are slow. Links are in `slow_indexes`."""
     is_cpu_undecided: bool = False
     is_saturated: bool = False
     """Its network traffic is, or just was, near the capacity of most servers' links."""

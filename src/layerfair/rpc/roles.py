@@ -81,7 +81,7 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
     lags = [
         list_links(lambda report: report.slow_indexes),
         list_servers(lambda report: "disk" in report.slow_resources),
-        list_servers(lambda report: "cpu" in report.slow_resources),
+        list_servers(lambda report: not {"cpu", "timer"}.isdisjoint(report.slow_resources)),
     ]
     defects = cut_links, failing_servers, stalled_links, full_disks, own.failed_links
     if suspects := {index for links in lags for link in links for index in link}:

@@ -17,8 +17,8 @@ from layerfair.errors import UnavailableError
 from layerfair.processes.supervision import SupervisedWorker
 from layerfair.protocol.status import ProblemCode, ServerProblem
 from layerfair.rpc import ServerHealth
-from layerfair.rpc.lag import Resource, get_limit
-from layerfair.server.lag_monitor import SLOW_PROBLEM_CODES, LagMonitor
+from layerfair.rpc.lag import get_limit
+from layerfair.server.lag_monitor import SLOW_PROBLEMS, LagMonitor
 from layerfair.server.node import Node
 from layerfair.storage.maintenance import ShardMaintainer
 
@@ -35,11 +35,6 @@ _PENDING_WRITE_RATIO = 10
 _DISK_PROBE_CONTENT = bytes(512)
 _DISK_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 _DISK_SLOW_DETAIL = "writes to the disk take far longer than on the other servers"
-_SLOW_DETAILS: dict[Resource, str] = {
-    "cpu": "it waits far longer for its CPU than the other servers",
-    "disk": "its disk is far slower than the other servers'",
-    "link": "a link between it and another server is far slower than the others, or loses packets",
-}
 _NO_MAJORITY_DETAIL = "it reaches no majority of servers"
 _SLOW_NETWORK_DETAIL = "its links to other servers are slow"
 _DISK_FULL_DETAIL = "too little disk space is free to store updates"
@@ -147,9 +142,11 @@ class HealthMonitor:
         has_majority = bool(roles.storage_indexes)
         self._set_problem("no_majority", None if has_majority else _NO_MAJORITY_DETAIL)
         self._set_problem("slow_network", _SLOW_NETWORK_DETAIL if roles.is_congested else None)
-        causes = report.slow_resources or ("link",) * (own_index in roles.straggler_indexes)
-        for resource, code in SLOW_PROBLEM_CODES.items():
-            self._set_problem(code, _SLOW_DETAILS[resource] if resource in causes else None)
+        problems = {SLOW_PROBLEMS[resource] for resource in report.slow_resources}
+        if own_index in roles.straggler_indexes and not problems:
+            problems.add(SLOW_PROBLEMS["link"])
+        for problem in SLOW_PROBLEMS.values():
+            self._set_problem(problem.code, problem.detail if problem in problems else None)
         is_ready = report.is_ready and roles.can_serve_members
         self._has_been_ready |= is_ready
         if not is_ready:  # Every task fails then, and another problem names the cause.

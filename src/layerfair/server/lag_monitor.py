@@ -7,15 +7,21 @@ from dataclasses import dataclass, field, replace
 import psutil
 
 from layerfair.processes.cpu_probe import CpuProbe, get_cpu_probe
-from layerfair.protocol.status import ProblemCode
+from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import PeerTable, ServerHealth
 from layerfair.rpc.lag import Lag, Probe, Resource, is_saturating, judge_probe
 from layerfair.rpc.timing import FAILURE_SECONDS, SETTLING_SECONDS
 
-SLOW_PROBLEM_CODES: dict[Resource, ProblemCode] = {
-    "cpu": "slow_cpu",
-    "disk": "slow_disk",
-    "link": "slow_link",
+_SLOW_CPU = ServerProblem(
+    code="slow_cpu", detail="it waits far longer for its CPU than the other servers"
+)
+SLOW_PROBLEMS: dict[Resource, ServerProblem] = {
+    "cpu": _SLOW_CPU,
+    "timer": _SLOW_CPU,
+    "disk": ServerProblem(code="slow_disk", detail="its disk is far slower than the others'"),
+    "link": ServerProblem(
+        code="slow_link", detail="a link to or from it is far slower than others, or loses packets"
+    ),
 }
 
 
@@ -32,8 +38,9 @@ def _read_byte_counts() -> dict[tuple[str, str], int]:
 class LagMonitor:
     table: PeerTable
     cpu_probe: CpuProbe = field(default_factory=get_cpu_probe)
-    _lags: dict[Resource, Lag] = field(default_factory=lambda: {"cpu": Lag(), "disk": Lag()})
-    _cpu_probe_count: int = 0
+    _lags: dict[Resource, Lag] = field(
+        default_factory=lambda: dict.fromkeys(("cpu", "timer", "disk"), Lag())
+    )
     _byte_counts: deque[tuple[float, dict[tuple[str, str], int]]] = field(default_factory=deque)
     _saturated_until: float = 0.0
 
@@ -44,11 +51,11 @@ class LagMonitor:
         )
 
     def complete_report(self, report: ServerHealth) -> ServerHealth:
-        if self._cpu_probe_count != self.cpu_probe.count:
-            self._cpu_probe_count = self.cpu_probe.count
-            self.record_probe("cpu", self.cpu_probe.seconds)
+        for resource, seconds in self.cpu_probe.pop_results().items():
+            self.record_probe(resource, seconds)
+        is_undecided = self._lags["cpu"].is_undecided or self._lags["timer"].is_undecided
         # The peers' probes are the reference, so they must be as recent as a suspect's.
-        self.cpu_probe.is_urgent = self._lags["cpu"].is_undecided or any(
+        self.cpu_probe.is_urgent = is_undecided or any(
             self.table.get_health(index).is_cpu_undecided for index in self.table.list_up()
         )
         return replace(
@@ -56,7 +63,7 @@ class LagMonitor:
             probe_ranges=report.probe_ranges
             | {resource: lag.get_range(resource) for resource, lag in self._lags.items()},
             slow_resources=tuple(resource for resource, lag in self._lags.items() if lag.is_slow),
-            is_cpu_undecided=self._lags["cpu"].is_undecided,
+            is_cpu_undecided=is_undecided,
             is_saturated=self._measure_saturation(),
         )
 

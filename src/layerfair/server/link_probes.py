@@ -31,7 +31,9 @@ from layerfair.server.link_bandwidth import PROBE_PATH, REVERSE_PROBE_PATH, Band
 logger = logging.getLogger(__name__)
 
 _CONNECTION_DUPLICATE_COUNT = 3
-_ROUND_TRIP_COUNT = 5
+# Five minutes of port probes. The queue of a slow link must not pass for distance.
+_ROUND_TRIP_COUNT = 150
+_LATEST_ROUND_TRIP_COUNT = 2
 # Routine probes occupy a link for at most about this share of the time.
 _MAX_PROBE_SHARE = 0.05
 _MAX_PAUSE_SECONDS = 15.0
@@ -99,12 +101,8 @@ class _LinkProbe:
             transport, _ = await loop.create_connection(asyncio.Protocol, address, port)
             peer_name = transport.get_extra_info("peername")
             self._ip_addresses[endpoint] = peer_name[0] if peer_name else host
-            seconds = get_round_trip_seconds(transport.get_extra_info("socket"))
-            # The queue of a slow link would otherwise pass for distance.
-            if port_name == "peer_port" and not (
-                self.lag.is_slow and seconds > self.round_trip_seconds
-            ):
-                self.round_trips.append(seconds)
+            if port_name == "peer_port":
+                self.round_trips.append(get_round_trip_seconds(transport.get_extra_info("socket")))
             reset_connection(transport)
 
         with suppress(OSError):
@@ -211,6 +209,8 @@ class LinkProbes:
 
         up_probes = [probe for probe in self._probes if table.is_up(probe.server_index)]
         ranges = [probe.lag.get_range("link") for probe in up_probes]
+        latest = (list(probe.round_trips)[-_LATEST_ROUND_TRIP_COUNT:] for probe in up_probes)
+        round_trip_seconds = max((min(samples) for samples in latest if samples), default=0)
         return replace(
             report,
             blocked_indexes=list_indexes(lambda p: "peer_port" in p.blocked_port_names),
@@ -221,7 +221,7 @@ class LinkProbes:
             ),
             probe_ranges=report.probe_ranges
             | {"link": get_reference(ranges, max(1, table.majority_count - 1))},
-            round_trip_seconds=round(max((p.round_trip_seconds for p in up_probes), default=0), 2),
+            round_trip_seconds=round(round_trip_seconds, 2),
             is_responsive=self._is_responsive,
         )
 

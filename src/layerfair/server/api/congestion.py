@@ -17,7 +17,7 @@ from layerfair.errors import UnavailableError
 from layerfair.protocol.readiness import SLOW_HEADER
 from layerfair.rpc.succession import ConditionTimer
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
-from layerfair.server.lag_monitor import SLOW_PROBLEM_CODES
+from layerfair.server.lag_monitor import SLOW_PROBLEMS
 from layerfair.server.node import Node
 
 # The routes that show why the server is congested, and those that an operator directs at it.
@@ -37,7 +37,7 @@ class MemberConnections:
 
     def is_slow(self) -> bool:
         health = self.node.table.get_health(self.node.config.server_index)
-        return any(problem.code in SLOW_PROBLEM_CODES.values() for problem in health.problems)
+        return any(problem in SLOW_PROBLEMS.values() for problem in health.problems)
 
     def describe_refusal(self) -> str:
         name, index = self.node.config.address.name, self.node.config.server_index
