@@ -20,6 +20,7 @@ RESOLUTION_SECONDS: dict[Resource, float] = {
 }
 """Shorter probes count as this long, since scheduling and delayed ACKs dominate them."""
 LINK_PROBE_BYTES = 1 << 20
+_MIN_PROBE_SECONDS = 0.004
 _SLOW_RATIO = 3
 _RECOVERED_RATIO = 2
 # TCP needs about 8 round trips for a link probe, and several times as many after a loss.
@@ -77,12 +78,9 @@ class Lag:
 
     def get_range(self, resource: Resource) -> ProbeRange:
         """Return the shortest and longest recent probe, rounded so that reports rarely change."""
-        resolution = RESOLUTION_SECONDS[resource]
-        steps = [
-            round(4 * math.log2(max(1, seconds / resolution)))
-            for seconds in self.recent_seconds or (0,)
-        ]
-        return ProbeRange(resolution * 2 ** (min(steps) / 4), resolution * 2 ** (max(steps) / 4))
+        recent = self.recent_seconds or (0,)
+        bounds = max(min(recent), _MIN_PROBE_SECONDS), max(*recent, RESOLUTION_SECONDS[resource])
+        return ProbeRange(*(2 ** (round(4 * math.log2(seconds)) / 4) for seconds in bounds))
 
 
 def get_reference(ranges: Sequence[tuple[float, float]], required_count: int) -> ProbeRange:
@@ -133,8 +131,8 @@ def judge_probe(lag: Lag, resource: Resource, probe: Probe, reference: ProbeRang
 
 def is_saturating(bytes_per_second: float, reference: ProbeRange) -> bool:
     """Return whether a server's traffic is near the capacity of the `reference` link."""
-    probe_rate = LINK_PROBE_BYTES / max(reference.shortest, RESOLUTION_SECONDS["link"])
-    return bytes_per_second > max(probe_rate / _RECOVERED_RATIO, _MIN_SATURATED_BYTES_PER_SECOND)
+    probe_rate = LINK_PROBE_BYTES / max(reference.shortest, _MIN_PROBE_SECONDS)
+    return bytes_per_second > max(probe_rate / _SLOW_RATIO, _MIN_SATURATED_BYTES_PER_SECOND)
 
 
 def estimate_read_seconds(
