@@ -34,6 +34,7 @@ MAX_PACKET_BYTES = 66_000
 
 
 def forward_packets(descriptor, delay_seconds):
+    os.setsid()  # Linux's autogroups would make it share one CPU quota with all members.
     queue = deque()
     while True:
         timeout = max(0, queue[0][0] - time.monotonic()) if queue else None
@@ -82,9 +83,9 @@ def main():
     testbed = create_testbed(arguments)
     networks = list(testbed.networks.values())
     delay_seconds = start_packet_delay(networks)
+    for network in networks if arguments.link_mbit else ():
+        limit_bandwidth(network, arguments.link_mbit, queue_milliseconds=50)
     with run_members(testbed) as members:
-        for network in networks if arguments.link_mbit else ():
-            limit_bandwidth(network, arguments.link_mbit, queue_milliseconds=50)
         for milliseconds in arguments.round_trips:
             delay_seconds.value = milliseconds / 2000
             # BBR, which etcd may use, keeps its minimum round-trip time for 10 s.

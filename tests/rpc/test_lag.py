@@ -10,9 +10,10 @@ from layerfair.rpc.lag import (
     Lag,
     Probe,
     ProbeRange,
+    classify_traffic,
+    get_overload_factor,
     get_reference,
-    get_timeout_factor,
-    is_saturating,
+    get_transfer_factor,
     judge_probe,
 )
 
@@ -87,8 +88,8 @@ def test_resource_that_is_slow_only_while_it_is_used_returns_ever_less_often():
         (Probe(0.7), True),
         (Probe(0.7, round_trip_seconds=0.08), False),
         (Probe(3.0, round_trip_seconds=0.08), True),
-        (Probe(3.0, is_saturated=True), False),
-        (Probe(3.0, is_saturated=True, has_timed_out=True), False),
+        (Probe(3.0, traffic={"low", "saturated"}), False),
+        (Probe(3.0, traffic={"saturated"}, has_timed_out=True), False),
     ],
 )
 def test_distance_and_own_traffic_are_no_faults(probe, is_slow):
@@ -102,17 +103,25 @@ def test_timeout_is_a_stall_until_the_next_probe_finishes():
     assert (lag.is_slow, lag.is_stalled) == (True, False)
 
 
+@pytest.mark.parametrize(("traffic", "is_stalled"), [({"busy"}, False), ({"busy", "low"}, True)])
+def test_one_timeout_between_two_busy_servers_is_no_verdict(traffic, is_stalled):
+    lag = judge_probe(Lag(), "link", Probe(1.6, traffic=traffic, has_timed_out=True), FAST)
+    assert (lag.is_slow, lag.is_stalled) == (is_stalled, is_stalled)
+
+
 @pytest.mark.parametrize(
     ("megabits", "link_megabits", "expected"),
-    [(180, 200, True), (40, 200, False), (100, 1e4, False)],
+    [(180, 200, "saturated"), (40, 200, "low"), (180, 10_000, "busy")],
 )
 def test_saturation_is_relative_to_the_majoritys_links(megabits, link_megabits, expected):
-    seconds = 8 / link_megabits
-    assert is_saturating(megabits * 125_000, ProbeRange(seconds, 1.0)) == expected
+    assert classify_traffic(megabits * 125_000, ProbeRange(8 / link_megabits, 1.0)) == expected
 
 
-def test_timeouts_grow_only_with_lag_that_every_recent_probe_shows():
-    assert get_timeout_factor(ProbeRange(0.008, 5.0), ProbeRange(0.004, 5.0)) == 1
-    assert get_timeout_factor(ProbeRange(0.2, 0.3), FAST) == 4
-    assert get_timeout_factor(ProbeRange(0.008, 0.008), ProbeRange(0.75, 1.0)) == 6
-    assert get_timeout_factor(ProbeRange(100, 100), FAST) == 16
+def test_distance_extends_only_the_timeouts_of_transfers():
+    idle_cpu, distant_link = ProbeRange(0.008, 5.0), ProbeRange(0.75, 1.0)
+    assert get_transfer_factor(ProbeRange(0.004, 5.0)) == 1
+    assert get_transfer_factor(distant_link) == 6
+    assert get_overload_factor(idle_cpu, distant_link, has_traffic=False) == 1
+    assert get_overload_factor(idle_cpu, distant_link, has_traffic=True) == 8
+    assert get_overload_factor(ProbeRange(0.1, 0.3), FAST, has_traffic=True) == 4
+    assert get_overload_factor(ProbeRange(100, 100), FAST, has_traffic=False) == 16

@@ -65,7 +65,8 @@ async def test_only_an_idle_link_that_delays_packets_is_slow(
     link, is_dropped, saturated_index, is_slow
 ):
     for index in range(3):
-        link.table.set_health(index, ServerHealth(is_saturated=index == saturated_index))
+        traffic = "saturated" if index == saturated_index else "low"
+        link.table.set_health(index, ServerHealth(traffic=traffic))
     probe = _LinkProbe(link.config, 1, link.client, link.client)
     link.listener.listen(0 if is_dropped else 8)  # The kernel drops packets beyond the backlog.
     with socket.create_connection(link.listener.getsockname()):

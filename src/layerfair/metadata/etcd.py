@@ -12,6 +12,7 @@ from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing, suppress
 from typing import ClassVar
 
+from layerfair._support.timeouts import extend_timeout, timeout_unless_overloaded
 from layerfair.errors import UnavailableError
 from layerfair.metadata.batching import Batcher
 from layerfair.metadata.changes import Change, ChangeNotifier
@@ -198,7 +199,7 @@ class EtcdStore:
 
     async def _read_small(self, ranges: list[Range]) -> Snapshot:
         try:
-            async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+            async with timeout_unless_overloaded(READ_TIMEOUT_SECONDS):
                 for _ in range(MAX_READ_ATTEMPTS - 1):
                     try:
                         return await self._small_reads.submit(ranges)
@@ -336,9 +337,9 @@ class AppliedStateReader(EtcdStore):
 
     async def read_at_least(self, revision: int, ranges: Sequence[Range]) -> Snapshot:
         """Wait until the member has applied `revision`, and return its latest state."""
-        deadline, delay = time.monotonic() + READ_TIMEOUT_SECONDS, FIRST_POLL_DELAY_SECONDS
+        started_at, delay = time.monotonic(), FIRST_POLL_DELAY_SECONDS
         while (snapshot := await self.read(*ranges)).revision < revision:
-            if time.monotonic() > deadline:
+            if time.monotonic() - started_at > extend_timeout(READ_TIMEOUT_SECONDS):
                 raise FutureRevisionError(
                     f"etcd at {self.gateway.url} has not reached revision {revision}"
                 )

@@ -11,6 +11,7 @@ from typing import Any
 
 import aiohttp
 
+from layerfair._support.timeouts import timeout_unless_overloaded
 from layerfair.errors import UnavailableError
 
 # A request sent just after the leader died would otherwise block for 7 s.
@@ -57,7 +58,7 @@ class EtcdGateway:
     async def call(self, path: str, body: Json, timeout: float = REQUEST_TIMEOUT_SECONDS) -> Json:
         """Send one request, once. Raises UnavailableError for every kind of failure."""
         try:
-            async with self._post(path, body, timeout) as response:
+            async with timeout_unless_overloaded(timeout), self._post(path, body) as response:
                 content = await response.read()
         except TimeoutError:
             raise UnavailableError(f"etcd at {self.url} did not reply in {timeout:.1f} s") from None
@@ -86,7 +87,7 @@ class EtcdGateway:
         """Yield the messages of a streaming call, which are separated by newlines."""
         buffer = bytearray()
         try:
-            async with self._post(path, body, None) as response:
+            async with self._post(path, body) as response:
                 async for chunk in response.content.iter_any():
                     buffer += chunk
                     if b"\n" in chunk:
@@ -105,7 +106,7 @@ class EtcdGateway:
             await self._session.close()
 
     def _post(
-        self, path: str, body: Json, timeout: float | None
+        self, path: str, body: Json
     ) -> "aiohttp.client._BaseRequestContextManager[aiohttp.ClientResponse]":
         if self._session is None:  # A session can only be created inside the event loop.
             connector = aiohttp.TCPConnector(
@@ -113,5 +114,5 @@ class EtcdGateway:
             )
             self._session = aiohttp.ClientSession(connector=connector)
         return self._session.post(
-            f"{self.url}/v3/{path}", json=body, timeout=aiohttp.ClientTimeout(total=timeout)
+            f"{self.url}/v3/{path}", json=body, timeout=aiohttp.ClientTimeout(total=None)
         )

@@ -5,12 +5,14 @@ condition that they share, such as distance or load, is no fault. See journal/sl
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, get_args
 
 Resource = Literal["cpu", "timer", "disk", "link"]
 """What a probe times: a computation, a timer's lateness, a synced write or a bulk transfer."""
+Traffic = Literal["low", "busy", "saturated"]
+"""A server's network traffic: little more than probes, more, or near the links' capacity."""
 
 RESOLUTION_SECONDS: dict[Resource, float] = {
     "cpu": 0.008,
@@ -25,7 +27,7 @@ _SLOW_RATIO = 3
 _RECOVERED_RATIO = 2
 # TCP needs about 8 round trips for a link probe, and several times as many after a loss.
 _ROUND_TRIPS_PER_LINK_PROBE = 32
-_MIN_SATURATED_BYTES_PER_SECOND = 6e6  # Link probes alone cause nearly this much traffic.
+_MIN_BUSY_BYTES_PER_SECOND = 6e6  # Link probes alone cause nearly this much traffic.
 _RECENT_COUNT = 3
 _VERDICT_SCORE = 8
 _MAX_RECOVERY_SCORE = 8 * _VERDICT_SCORE
@@ -35,7 +37,7 @@ _STATUS_REQUESTS_PER_READ = 20
 _SYNCS_PER_READ = 8
 _ROUND_TRIPS_PER_READ = 12
 # Up to these references, the timeouts of `timing.py` leave enough slack.
-_UNSCALED_CPU_SECONDS = 0.05
+_UNSCALED_CPU_SECONDS = 0.025
 _UNSCALED_LINK_SECONDS = 0.125
 _MAX_TIMEOUT_FACTOR = 16
 
@@ -52,8 +54,8 @@ class Probe:
     seconds: float
     round_trip_seconds: float = 0.0
     """Of an idle link."""
-    is_saturated: bool = False
-    """An end of the link was moving so much other data that a long probe shows nothing."""
+    traffic: frozenset[Traffic] = frozenset()
+    """The highest levels that the two ends of a link reported meanwhile."""
     has_timed_out: bool = False
 
 
@@ -116,10 +118,11 @@ def judge_probe(lag: Lag, resource: Resource, probe: Probe, reference: ProbeRang
             score=score,
             probation_count=max(0, lag.probation_count - 1),
         )
-    if probe.is_saturated:
+    if "saturated" in probe.traffic:
         return lag
-    lag = replace(lag, is_stalled=probe.has_timed_out)
-    if lag.is_slow or not (probe.has_timed_out or lag.score + 1 >= _VERDICT_SCORE):
+    # Between two busy servers, the traffic may fill a bottleneck that they share with others.
+    lag = replace(lag, is_stalled=probe.has_timed_out and probe.traffic != {"busy"})
+    if lag.is_slow or not (lag.is_stalled or lag.score + 1 >= _VERDICT_SCORE):
         return replace(lag, score=min(lag.score + 1, lag.recovery_score))
     # A resource can be slow only under the load that its verdict takes away.
     score = min(2 * lag.recovery_score, _MAX_RECOVERY_SCORE)
@@ -129,10 +132,16 @@ def judge_probe(lag: Lag, resource: Resource, probe: Probe, reference: ProbeRang
     )
 
 
-def is_saturating(bytes_per_second: float, reference: ProbeRange) -> bool:
-    """Return whether a server's traffic is near the capacity of the `reference` link."""
-    probe_rate = LINK_PROBE_BYTES / max(reference.shortest, _MIN_PROBE_SECONDS)
-    return bytes_per_second > max(probe_rate / _SLOW_RATIO, _MIN_SATURATED_BYTES_PER_SECOND)
+def classify_traffic(bytes_per_second: float, link: ProbeRange) -> Traffic:
+    """Compare a server's traffic with the capacity that the reference of the links shows."""
+    if bytes_per_second < _MIN_BUSY_BYTES_PER_SECOND:
+        return "low"
+    capacity = LINK_PROBE_BYTES / max(link.shortest, _MIN_PROBE_SECONDS)
+    return "saturated" if bytes_per_second > capacity / _SLOW_RATIO else "busy"
+
+
+def get_highest_traffic(levels: Iterable[Traffic]) -> Traffic:
+    return max(levels, key=get_args(Traffic).index, default="low")
 
 
 def estimate_read_seconds(
@@ -146,7 +155,12 @@ def estimate_read_seconds(
     )
 
 
-def get_timeout_factor(cpu: ProbeRange, link: ProbeRange) -> float:
-    """Return by how much to extend timeouts, given the references of CPUs and links."""
-    factor = max(1, cpu.shortest / _UNSCALED_CPU_SECONDS, link.shortest / _UNSCALED_LINK_SECONDS)
-    return min(factor, _MAX_TIMEOUT_FACTOR)
+def get_transfer_factor(link: ProbeRange) -> float:
+    """Return by how much to extend the timeouts of transfers, given the links' reference."""
+    return min(max(1, link.shortest / _UNSCALED_LINK_SECONDS), _MAX_TIMEOUT_FACTOR)
+
+
+def get_overload_factor(cpu: ProbeRange, link: ProbeRange, has_traffic: bool) -> float:
+    """Return by how much to extend all timeouts. Distance alone delays no small request much."""
+    link_factor = link.longest / _UNSCALED_LINK_SECONDS if has_traffic else 1
+    return min(max(1, cpu.shortest / _UNSCALED_CPU_SECONDS, link_factor), _MAX_TIMEOUT_FACTOR)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from layerfair.protocol.status import ProblemCode, ServerProblem
-from layerfair.rpc.lag import Resource
+from layerfair.rpc.lag import Resource, Traffic
 
 Link = tuple[int, int]
 """The indexes of the source and the target of requests. (i, i) is server i itself."""
@@ -67,8 +67,8 @@ class ServerHealth:
     slow_resources: tuple[Resource, ...] = ()
     """Which of its own resources are slow. Links are in `slow_indexes`."""
     is_cpu_undecided: bool = False
-    is_saturated: bool = False
-    """Its network traffic is, or just was, near the capacity of most servers' links."""
+    traffic: Traffic = "low"
+    """The highest level of its network traffic in the last seconds."""
 
     running_stage_ids: tuple[str, ...] = ()
     """The stages of rounds that it has been computing for a second or longer."""

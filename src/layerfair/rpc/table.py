@@ -12,10 +12,11 @@ from multiprocessing.sharedctypes import RawArray, RawValue
 
 from layerfair._support.quorum import get_majority_count
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair._support.timeouts import extend_timeout, share_overload_factor
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc.backoff import Backoff
-from layerfair.rpc.lag import ProbeRange, Resource, get_reference, get_timeout_factor
+from layerfair.rpc.lag import ProbeRange, Resource, get_reference, get_transfer_factor
 from layerfair.rpc.reports import ServerHealth
 from layerfair.rpc.roles import Reports, Roles, assign_roles
 
@@ -56,9 +57,16 @@ class PeerTable:
         self.metadata_condition = RawValue(MetadataCondition)
         # Set by any process that finds a corrupt shard and cannot mark it, as on a full disk.
         self.has_unmarked_damage = RawValue(ctypes.c_bool)
+        self.overload_factor = RawValue(ctypes.c_double, 1)
+        share_overload_factor(self.overload_factor)
         # Each process caches the decoded rows with their write counts, and the latest roles.
         self._decoded = [(0, ServerHealth())] * server_count
         self._roles: tuple[object, Roles] | None = None
+
+    def __setstate__(self, state: dict[str, object]) -> None:
+        """Runs in each worker process that receives the table."""
+        self.__dict__.update(state)
+        share_overload_factor(self.overload_factor)
 
     def set_health(self, server_index: int, health: ServerHealth) -> bool:
         """Record a heartbeat, and return whether it changed anything."""
@@ -117,8 +125,10 @@ class PeerTable:
         return get_reference(ranges, self.majority_count)
 
     def scale_timeout(self, seconds: float) -> float:
-        """Extend a timeout of `timing.py` if most servers are distant, saturated or overloaded."""
-        return seconds * get_timeout_factor(self.get_reference("cpu"), self.get_reference("link"))
+        """Extend a transfer's timeout if most servers are distant, saturated or overloaded."""
+        return max(
+            seconds * get_transfer_factor(self.get_reference("link")), extend_timeout(seconds)
+        )
 
     def request_probes(self, request: ProbeRequest = ProbeRequest.BOTH) -> None:
         """Have every link probed, since one is slow only in comparison with the others."""

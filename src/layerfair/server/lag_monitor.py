@@ -9,7 +9,16 @@ import psutil
 from layerfair.processes.cpu_probe import CpuProbe, get_cpu_probe
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import PeerTable, ServerHealth
-from layerfair.rpc.lag import Lag, Probe, Resource, is_saturating, judge_probe
+from layerfair.rpc.lag import (
+    Lag,
+    Probe,
+    Resource,
+    Traffic,
+    classify_traffic,
+    get_highest_traffic,
+    get_overload_factor,
+    judge_probe,
+)
 from layerfair.rpc.timing import FAILURE_SECONDS, SETTLING_SECONDS
 
 _SLOW_CPU = ServerProblem(
@@ -42,7 +51,8 @@ class LagMonitor:
         default_factory=lambda: dict.fromkeys(("cpu", "timer", "disk"), Lag())
     )
     _byte_counts: deque[tuple[float, dict[tuple[str, str], int]]] = field(default_factory=deque)
-    _saturated_until: float = 0.0
+    _traffic_times: dict[Traffic, float] = field(default_factory=dict)
+    """When each level was last measured."""
 
     def record_probe(self, resource: Resource, seconds: float) -> None:
         reference = self.table.get_reference(resource)
@@ -58,23 +68,33 @@ class LagMonitor:
         self.cpu_probe.is_urgent = is_undecided or any(
             self.table.get_health(index).is_cpu_undecided for index in self.table.list_up()
         )
+        self._update_overload_factor(report.leader_index)
         return replace(
             report,
             probe_ranges=report.probe_ranges
             | {resource: lag.get_range(resource) for resource, lag in self._lags.items()},
             slow_resources=tuple(resource for resource, lag in self._lags.items() if lag.is_slow),
             is_cpu_undecided=is_undecided,
-            is_saturated=self._measure_saturation(),
+            traffic=self._measure_traffic(),
         )
 
-    def _measure_saturation(self) -> bool:
+    def _update_overload_factor(self, leader_index: int | None) -> None:
+        table, factor = self.table, 1.0
+        # Requests to a leader that has failed are lost, and must be repeated soon.
+        if leader_index is not None and table.is_up(leader_index):
+            has_traffic = any(table.get_health(i).traffic != "low" for i in table.list_up())
+            cpu, link = table.get_reference("cpu"), table.get_reference("link")
+            factor = get_overload_factor(cpu, link, has_traffic)
+        table.overload_factor.value = factor
+
+    def _measure_traffic(self) -> Traffic:
         """Count all traffic of the machine, since members and etcd share the peers' links."""
         now, counts = time.monotonic(), _read_byte_counts()
         self._byte_counts.append((now, counts))
         while now - self._byte_counts[0][0] >= SETTLING_SECONDS:
             counted_at, previous = self._byte_counts.popleft()
             increases = (counts[key] - previous[key] for key in counts.keys() & previous.keys())
-            reference = self.table.get_reference("link")
-            if is_saturating(max(increases, default=0) / (now - counted_at), reference):
-                self._saturated_until = now + FAILURE_SECONDS
-        return now < self._saturated_until
+            rate = max(increases, default=0) / (now - counted_at)
+            self._traffic_times[classify_traffic(rate, self.table.get_reference("link"))] = now
+        times = self._traffic_times
+        return get_highest_traffic(level for level in times if now - times[level] < FAILURE_SECONDS)

@@ -2,12 +2,12 @@
 
 import asyncio
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.sockets import count_lost_segments, is_awaiting_acknowledgement
 from layerfair.rpc import PeerClient, PeerError
-from layerfair.rpc.lag import LINK_PROBE_BYTES
+from layerfair.rpc.lag import LINK_PROBE_BYTES, Traffic, get_highest_traffic
 from layerfair.rpc.table import ProbeRequest
 
 PROBE_PATH = "/probe"
@@ -25,7 +25,8 @@ _MIN_LOST_SEGMENT_COUNT = 8  # About 1% of a probe.
 class Transfer:
     network_seconds: float = 0.0
     """The time with unacknowledged packets. A kernel acknowledges however busy its process is."""
-    is_saturated: bool = False
+    traffic: dict[int, Traffic] = field(default_factory=dict)
+    """The highest level of each end, by server index."""
     error: PeerError | None = None
 
 
@@ -67,7 +68,12 @@ class BandwidthProbe:
             if any(map(is_awaiting_acknowledgement, (*self.peers.sockets, *self.control.sockets))):
                 # A late sample shows that this process was busy, and nothing about the link.
                 transfer.network_seconds += min(time.monotonic() - sampled_at, 2 * interval)
-            transfer.is_saturated |= any(self.peers.table.get_health(i).is_saturated for i in ends)
+            for index in ends:
+                levels = (
+                    transfer.traffic.get(index, "low"),
+                    self.peers.table.get_health(index).traffic,
+                )
+                transfer.traffic[index] = get_highest_traffic(levels)
 
     async def close(self) -> None:
         await self.peers.close()

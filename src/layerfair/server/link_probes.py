@@ -154,7 +154,8 @@ class _LinkProbe:
         self.may_be_cut = is_stalled and table.get_health_age(index) >= BANDWIDTH_PROBE_SECONDS
         if not self.may_be_cut and (is_stalled or not transfer.error):
             seconds = timeout if is_stalled else transfer.network_seconds
-            probe = Probe(seconds, self.round_trip_seconds, transfer.is_saturated, is_stalled)
+            traffic = frozenset(transfer.traffic.values())
+            probe = Probe(seconds, self.round_trip_seconds, traffic, is_stalled)
             self.lag = judge_probe(self.lag, "link", probe, table.get_reference("link"))
 
     def _detect_stall(self, transfer: Transfer, timeout: float) -> bool:

@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from layerfair._support.concurrency import gather_or_cancel, get_seconds_until_tick, repeat_forever
+from layerfair._support.timeouts import extend_timeout, timeout_unless_overloaded
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerTable
@@ -48,7 +49,7 @@ class MetadataMonitor:
 
     def is_slow(self) -> bool:
         seconds = time.monotonic() - (self._slow_since or math.inf)
-        return seconds >= self._table.scale_timeout(FAILURE_SECONDS)
+        return seconds >= extend_timeout(FAILURE_SECONDS)
 
     async def run(self) -> None:
         steps = (self._probe_contact, self._transfer_leadership_if_due)
@@ -62,7 +63,7 @@ class MetadataMonitor:
         loop, started_at = asyncio.get_running_loop(), time.monotonic()
         timer = loop.call_later(SLOW_REQUEST_SECONDS, self._record_slow_read)
         try:
-            async with asyncio.timeout(self._table.scale_timeout(METADATA_PROBE_SECONDS)):
+            async with timeout_unless_overloaded(METADATA_PROBE_SECONDS):
                 self.has_contact = await self._confirm_contact()
         except (UnavailableError, TimeoutError):
             self.has_contact = False
@@ -78,7 +79,7 @@ class MetadataMonitor:
         """Return the duration of a read that load and distance explain."""
         own = self._table.get_health(self._server_index)
         leader = own if self.leader_index is None else self._table.get_health(self.leader_index)
-        if own.is_saturated or leader.is_saturated:
+        if own.traffic == "saturated" or leader.traffic == "saturated":
             return math.inf
         return estimate_read_seconds(
             self._status_seconds, own.disk_latency_seconds, own.round_trip_seconds

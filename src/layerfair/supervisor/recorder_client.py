@@ -12,6 +12,7 @@ from http import HTTPStatus
 import aiohttp
 
 from layerfair._support.quorum import get_minority_count
+from layerfair._support.timeouts import timeout_unless_overloaded
 from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import UnavailableError
@@ -80,14 +81,17 @@ class RecorderClient:
         if self._session is None:  # A session can only be created inside the event loop.
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(keepalive_timeout=KEEPALIVE_SECONDS),
-                timeout=aiohttp.ClientTimeout(total=READ_TIMEOUT_SECONDS),
+                timeout=aiohttp.ClientTimeout(total=None),
             )
         url, context = self._locate_supervisor(server_index)
         failure = f"the supervisor at {url} has not recorded revision {revision}"
         try:
-            async with self._session.get(
-                url, params={"revision": revision}, json=self._message, ssl=context
-            ) as response:
+            async with (
+                timeout_unless_overloaded(READ_TIMEOUT_SECONDS),
+                self._session.get(
+                    url, params={"revision": revision}, json=self._message, ssl=context
+                ) as response,
+            ):
                 await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"{failure}: {str(error) or 'timeout'}") from error
