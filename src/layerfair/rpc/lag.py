@@ -5,9 +5,9 @@ condition that they share, such as distance or load, is no fault. See journal/sl
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from typing import Literal, NamedTuple, get_args
+from typing import Literal, NamedTuple
 
 Resource = Literal["cpu", "timer", "disk", "link"]
 """What a probe times: a computation, a timer's lateness, a synced write or a bulk transfer."""
@@ -55,7 +55,7 @@ class Probe:
     round_trip_seconds: float = 0.0
     """Of an idle link."""
     traffic: frozenset[Traffic] = frozenset()
-    """The highest levels that the two ends of a link reported meanwhile."""
+    """The levels of a link's two ends when the probe ended. Any saturation meanwhile counts."""
     has_timed_out: bool = False
 
 
@@ -138,10 +138,6 @@ def classify_traffic(bytes_per_second: float, link: ProbeRange) -> Traffic:
         return "low"
     capacity = LINK_PROBE_BYTES / max(link.shortest, _MIN_PROBE_SECONDS)
     return "saturated" if bytes_per_second > capacity / _SLOW_RATIO else "busy"
-
-
-def get_highest_traffic(levels: Iterable[Traffic]) -> Traffic:
-    return max(levels, key=get_args(Traffic).index, default="low")
 
 
 def estimate_read_seconds(

@@ -68,7 +68,7 @@ class ServerHealth:
     """Which of its own resources are slow. Links are in `slow_indexes`."""
     is_cpu_undecided: bool = False
     traffic: Traffic = "low"
-    """The highest level of its network traffic in the last seconds."""
+    """In the last second. Saturation counts for longer, since its losses delay later packets."""
 
     running_stage_ids: tuple[str, ...] = ()
     """The stages of rounds that it has been computing for a second or longer."""

@@ -15,7 +15,6 @@ from layerfair.rpc.lag import (
     Resource,
     Traffic,
     classify_traffic,
-    get_highest_traffic,
     get_overload_factor,
     judge_probe,
 )
@@ -51,8 +50,8 @@ class LagMonitor:
         default_factory=lambda: dict.fromkeys(("cpu", "timer", "disk"), Lag())
     )
     _byte_counts: deque[tuple[float, dict[tuple[str, str], int]]] = field(default_factory=deque)
-    _traffic_times: dict[Traffic, float] = field(default_factory=dict)
-    """When each level was last measured."""
+    _traffic: Traffic = "low"
+    _saturated_until: float = 0.0
 
     def record_probe(self, resource: Resource, seconds: float) -> None:
         reference = self.table.get_reference(resource)
@@ -95,6 +94,7 @@ class LagMonitor:
             counted_at, previous = self._byte_counts.popleft()
             increases = (counts[key] - previous[key] for key in counts.keys() & previous.keys())
             rate = max(increases, default=0) / (now - counted_at)
-            self._traffic_times[classify_traffic(rate, self.table.get_reference("link"))] = now
-        times = self._traffic_times
-        return get_highest_traffic(level for level in times if now - times[level] < FAILURE_SECONDS)
+            self._traffic = classify_traffic(rate, self.table.get_reference("link"))
+            if self._traffic == "saturated":
+                self._saturated_until = now + FAILURE_SECONDS
+        return "saturated" if now < self._saturated_until else self._traffic

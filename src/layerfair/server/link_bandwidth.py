@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.sockets import count_lost_segments, is_awaiting_acknowledgement
 from layerfair.rpc import PeerClient, PeerError
-from layerfair.rpc.lag import LINK_PROBE_BYTES, Traffic, get_highest_traffic
+from layerfair.rpc.lag import LINK_PROBE_BYTES, Traffic
 from layerfair.rpc.table import ProbeRequest
 
 PROBE_PATH = "/probe"
@@ -26,7 +26,7 @@ class Transfer:
     network_seconds: float = 0.0
     """The time with unacknowledged packets. A kernel acknowledges however busy its process is."""
     traffic: dict[int, Traffic] = field(default_factory=dict)
-    """The highest level of each end, by server index."""
+    """By server index, the latest level of each end, unless an earlier one was saturation."""
     error: PeerError | None = None
 
 
@@ -69,11 +69,8 @@ class BandwidthProbe:
                 # A late sample shows that this process was busy, and nothing about the link.
                 transfer.network_seconds += min(time.monotonic() - sampled_at, 2 * interval)
             for index in ends:
-                levels = (
-                    transfer.traffic.get(index, "low"),
-                    self.peers.table.get_health(index).traffic,
-                )
-                transfer.traffic[index] = get_highest_traffic(levels)
+                if transfer.traffic.get(index) != "saturated":
+                    transfer.traffic[index] = self.peers.table.get_health(index).traffic
 
     async def close(self) -> None:
         await self.peers.close()
