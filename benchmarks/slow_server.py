@@ -8,9 +8,11 @@ separately from the rest. `fsync` needs strace.
 
 import os
 import signal
+import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
+import psutil
 from faults.injectors import repeat_in_background
 from health_support.cluster import (
     SERVER_COUNT,
@@ -78,12 +80,35 @@ def delay_syncs(testbed, server, milliseconds):
     restart_server(command)
 
 
+@contextmanager
+def starve_all_servers(testbed, _, loop_count):
+    """Confine all servers to two CPUs, which they share with `loop_count` busy processes."""
+    cpus = sorted(os.sched_getaffinity(0))
+
+    def set_affinity(pids, selected_cpus):
+        for leader in map(psutil.Process, pids):
+            for process in (leader, *leader.children(recursive=True)):
+                for thread in process.threads():
+                    with suppress(ProcessLookupError):
+                        os.sched_setaffinity(thread.id, selected_cpus)
+
+    command = ["sh", "-c", "while :; do :; done"]
+    loops = [subprocess.Popen(command, start_new_session=True) for _ in range(loop_count)]
+    set_affinity([item.pid for item in (*loops, *testbed.servers)], cpus[-2:])
+    yield
+    for loop in loops:
+        loop.kill()
+        loop.wait()
+    set_affinity([server.pid for server in testbed.servers], cpus)
+
+
 INJECTORS = {
     "off": stop_server,
     "cpu": throttle_cpu,
     "link": throttle_link,
     "loss": drop_packets,
     "fsync": delay_syncs,
+    "starve": starve_all_servers,
 }
 
 
@@ -93,7 +118,8 @@ def main():
         "--faults",
         nargs="+",
         default=["off", "cpu=20", "link=100", "loss=5", "fsync=80"],
-        help="off, cpu=PERCENT, link=MBIT_PER_SECOND, loss=PERCENT or fsync=MILLISECONDS",
+        help="off, cpu=PERCENT, link=MBIT_PER_SECOND, loss=PERCENT, fsync=MILLISECONDS, "
+        "or starve=PROCESS_COUNT, which affects all servers",
     )
     parser.add_argument("--coordinator", action="store_true", help="instead of a follower")
     parser.add_argument("--onset-seconds", type=float, default=15)
