@@ -11,8 +11,9 @@ from layerfair.rpc.lag import (
     Probe,
     ProbeRange,
     classify_traffic,
-    get_overload_factor,
+    get_congestion_factor,
     get_reference,
+    get_starvation_factor,
     get_transfer_factor,
     judge_probe,
 )
@@ -117,11 +118,10 @@ def test_saturation_is_relative_to_the_majoritys_links(megabits, link_megabits, 
     assert classify_traffic(megabits * 125_000, ProbeRange(8 / link_megabits, 1.0)) == expected
 
 
-def test_distance_extends_only_the_timeouts_of_transfers():
-    idle_cpu, distant_link = ProbeRange(0.008, 5.0), ProbeRange(0.75, 1.0)
-    assert get_transfer_factor(ProbeRange(0.004, 5.0)) == 1
-    assert get_transfer_factor(distant_link) == 6
-    assert get_overload_factor(idle_cpu, distant_link, has_traffic=False) == 1
-    assert get_overload_factor(idle_cpu, distant_link, has_traffic=True) == 8
-    assert get_overload_factor(ProbeRange(0.1, 0.3), FAST, has_traffic=True) == 4
-    assert get_overload_factor(ProbeRange(100, 100), FAST, has_traffic=False) == 16
+def test_timeouts_grow_with_the_lag_of_a_majority():
+    one_long_probe, distant_link = ProbeRange(0.008, 5.0), ProbeRange(0.75, 1.0)
+    assert get_transfer_factor(one_long_probe) == get_starvation_factor(one_long_probe) == 1
+    assert (get_transfer_factor(distant_link), get_congestion_factor(distant_link)) == (6, 8)
+    assert get_congestion_factor(FAST) == 1
+    assert get_starvation_factor(ProbeRange(0.1, 0.3)) == 4
+    assert get_starvation_factor(ProbeRange(100, 100)) == 16

@@ -156,7 +156,11 @@ def get_transfer_factor(link: ProbeRange) -> float:
     return min(max(1, link.shortest / _UNSCALED_LINK_SECONDS), _MAX_TIMEOUT_FACTOR)
 
 
-def get_overload_factor(cpu: ProbeRange, link: ProbeRange, has_traffic: bool) -> float:
-    """Return by how much to extend all timeouts. Distance alone delays no small request much."""
-    link_factor = link.longest / _UNSCALED_LINK_SECONDS if has_traffic else 1
-    return min(max(1, cpu.shortest / _UNSCALED_CPU_SECONDS, link_factor), _MAX_TIMEOUT_FACTOR)
+def get_starvation_factor(cpu: ProbeRange) -> float:
+    """Return by how much to extend every timeout, even of heartbeats, given the CPUs' reference."""
+    return min(max(1, cpu.shortest / _UNSCALED_CPU_SECONDS), _MAX_TIMEOUT_FACTOR)
+
+
+def get_congestion_factor(link: ProbeRange) -> float:
+    """Return by how much to extend the timeouts of small requests while links carry traffic."""
+    return min(max(1, link.longest / _UNSCALED_LINK_SECONDS), _MAX_TIMEOUT_FACTOR)

@@ -16,7 +16,13 @@ from layerfair._support.timeouts import extend_timeout, share_overload_factor
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc.backoff import Backoff
-from layerfair.rpc.lag import ProbeRange, Resource, get_reference, get_transfer_factor
+from layerfair.rpc.lag import (
+    ProbeRange,
+    Resource,
+    get_reference,
+    get_starvation_factor,
+    get_transfer_factor,
+)
 from layerfair.rpc.reports import ServerHealth
 from layerfair.rpc.roles import Reports, Roles, assign_roles
 
@@ -129,6 +135,10 @@ class PeerTable:
         return max(
             seconds * get_transfer_factor(self.get_reference("link")), extend_timeout(seconds)
         )
+
+    def extend_for_starvation(self, seconds: float) -> float:
+        """Extend a timeout of failure detection if most servers lack CPU time."""
+        return seconds * get_starvation_factor(self.get_reference("cpu"))
 
     def request_probes(self, request: ProbeRequest = ProbeRequest.BOTH) -> None:
         """Have every link probed, since one is slow only in comparison with the others."""

@@ -141,6 +141,7 @@ class PeerMonitor:
     async def _request_report(self, timeout: float) -> None:
         """Unlike a stream, a request verifies both identities and describes a mismatch."""
         send = self.client.request_unconditionally
+        timeout = self.client.table.extend_for_starvation(timeout)
         self._record_report(await send(self.server_index, _HEARTBEAT_PATH, b"", None, timeout))
 
     async def _read_stream(self) -> None:

@@ -15,7 +15,7 @@ from layerfair.rpc.lag import (
     Resource,
     Traffic,
     classify_traffic,
-    get_overload_factor,
+    get_congestion_factor,
     judge_probe,
 )
 from layerfair.rpc.timing import FAILURE_SECONDS, SETTLING_SECONDS
@@ -78,12 +78,12 @@ class LagMonitor:
         )
 
     def _update_overload_factor(self, leader_index: int | None) -> None:
-        table, factor = self.table, 1.0
+        table = self.table
+        factor = table.extend_for_starvation(1)
         # Requests to a leader that has failed are lost, and must be repeated soon.
-        if leader_index is not None and table.is_up(leader_index):
-            has_traffic = any(table.get_health(i).traffic != "low" for i in table.list_up())
-            cpu, link = table.get_reference("cpu"), table.get_reference("link")
-            factor = get_overload_factor(cpu, link, has_traffic)
+        has_leader = leader_index is not None and table.is_up(leader_index)
+        if has_leader and any(table.get_health(i).traffic != "low" for i in table.list_up()):
+            factor = max(factor, get_congestion_factor(table.get_reference("link")))
         table.overload_factor.value = factor
 
     def _measure_traffic(self) -> Traffic:

@@ -106,7 +106,7 @@ class _LinkProbe:
             reset_connection(transport)
 
         with suppress(OSError):
-            async with asyncio.timeout(FAILURE_SECONDS):
+            async with asyncio.timeout(self.peers.table.extend_for_starvation(FAILURE_SECONDS)):
                 await call_with_duplicate(
                     open_connection, SLOW_REQUEST_SECONDS, _CONNECTION_DUPLICATE_COUNT
                 )
@@ -137,13 +137,17 @@ class _LinkProbe:
             table.request_probes()  # The reference must be as recent as the suspect's probes.
         if self.lag.score == previous.score and not self.may_be_cut:
             pause = table.get_reference("link").shortest / _MAX_PROBE_SHARE
-            pause = min(max(pause, FAILURE_SECONDS), _MAX_PAUSE_SECONDS)
+            pause = table.extend_for_starvation(
+                min(max(pause, FAILURE_SECONDS), _MAX_PAUSE_SECONDS)
+            )
             await asyncio.sleep(self.started_at + pause - time.monotonic())
 
     async def _probe_bandwidth(self, request: ProbeRequest) -> None:
         table, index = self.peers.table, self.server_index
         limit = get_limit("link", table.get_reference("link"), self.round_trip_seconds)
-        timeout = min(limit, _MAX_PAUSE_SECONDS) + BANDWIDTH_PROBE_SECONDS
+        timeout = min(limit, _MAX_PAUSE_SECONDS) + table.extend_for_starvation(
+            BANDWIDTH_PROBE_SECONDS
+        )
         async with self.start_lock:
             self.started_at = time.monotonic()
             task = asyncio.create_task(self.bandwidth.measure_transfer(request, timeout))

@@ -16,7 +16,10 @@ _EXCLUDED = ServerProblem(
 
 
 def is_peer_table_current(node: Node) -> bool:
-    return node.table.get_health_age(node.config.server_index) < STALE_SECONDS
+    table = node.table
+    return table.get_health_age(node.config.server_index) < table.extend_for_starvation(
+        STALE_SECONDS
+    )
 
 
 def _assess_server(node: Node, server_index: int) -> tuple[ServerState, tuple[ServerProblem, ...]]:
