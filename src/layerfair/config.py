@@ -178,6 +178,12 @@ class ConfigFile(Settings):
     """Differs from etcd_peer_port when a proxy forwards that port."""
     etcd_executable: str = "etcd"
     etcd_quota_bytes: int = Field(default=8 * 2**30, ge=2**20)
+    assume_disk_never_reverted: bool = False
+    """Resumes without an operator after a power loss, although a server is absent.
+
+    Off, because a machine that is restored from a snapshot could then lose acknowledged writes.
+    Turn it on where no snapshot is ever restored. See journal/clean-stops.md.
+    """
     cpu_count: Count | None = None
     http_worker_count: Count | None = None
     compute_worker_count: Count | None = None
@@ -241,6 +247,7 @@ class ServerConfig:
     etcd_peer_listen_port: int | None
     etcd_executable: str
     etcd_quota_bytes: int
+    assume_disk_never_reverted: bool
     cpu_count: int | None
     http_worker_count: int | None
     compute_worker_count: int | None
@@ -355,6 +362,7 @@ def load_server_config(directory: str | os.PathLike[str]) -> ServerConfig:
         etcd_peer_listen_port=settings.etcd_peer_listen_port,
         etcd_executable=settings.etcd_executable,
         etcd_quota_bytes=settings.etcd_quota_bytes,
+        assume_disk_never_reverted=settings.assume_disk_never_reverted,
         cpu_count=settings.cpu_count,
         http_worker_count=settings.http_worker_count,
         compute_worker_count=settings.compute_worker_count,

@@ -3,34 +3,9 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from support.cluster import start_cluster, wait_until
+from support.cluster import start_cluster
 from support.commands import run_command
-from support.members import EVALUATION, perturb_weights
-
-from layerfair import Client
-from layerfair.client import Transport
-
-
-def train_until(kit, is_done):
-    """Return the member's receipts, once they are final."""
-    update_ids, version = [], -1
-    with Client(kit) as client:
-        while not is_done.is_set():
-            model = client.fetch_model()
-            assert model.version >= version
-            version = model.version
-            receipt = client.submit_update(model, perturb_weights(model), EVALUATION)
-            update_ids.append(receipt.update_id)
-            model = client.fetch_model(after_version=receipt.round_number - 1, timeout=120)
-            client.submit_evaluation(model, EVALUATION)
-        wait_until(lambda: client.get_report(receipt.round_number))
-        return [client.get_receipt(update_id) for update_id in update_ids]
-
-
-def wait_for_rounds(kit, round_count):
-    with Transport(kit) as admin:
-        version = admin.get_status()["committed_version"] + round_count
-        wait_until(lambda: admin.get_status()["committed_version"] >= version)
+from support.training_load import check_receipts, train_until, wait_for_rounds
 
 
 def test_rolling_restart_under_load_loses_nothing(tmp_path):
@@ -57,12 +32,5 @@ def test_rolling_restart_under_load_loses_nothing(tmp_path):
         finally:
             is_done.set()
         receipts = [receipt for member in members for receipt in member.result()]
-        assert {receipt.state for receipt in receipts} == {"committed"}
-        with Client(cluster.admin_kit) as client:
-            listed = [
-                (update["update_id"], number)
-                for number in range(1, max(receipt.round_number for receipt in receipts) + 1)
-                for update in client.get_report(number)["updates"]
-            ]
-    assert sorted(listed) == sorted((entry.update_id, entry.round_number) for entry in receipts)
+        check_receipts(kit, receipts)
     run_command(None, "backup", "verify", tmp_path / "backup")

@@ -14,6 +14,7 @@ BOUNDS = [
     Bounds(3, "outage stall write outage"),
     Bounds(3, "write outage confirm outage", is_symmetry_assumed=True),
     Bounds(5, "write outage", is_symmetry_assumed=True),
+    Bounds(3, "stop partition write outage partition", is_symmetry_assumed=True),
 ]
 if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md has their durations.
     BOUNDS += [
@@ -22,6 +23,8 @@ if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md h
         Bounds(3, "write outage stall confirm partition"),
         Bounds(3, "outage write read outage confirm partition", is_symmetry_assumed=True),
         Bounds(3, "any any any any", is_symmetry_assumed=True),
+        Bounds(3, "write stop outage partition"),
+        Bounds(3, "stop partition write outage partition"),
         Bounds(5, "write outage confirm", is_symmetry_assumed=True),
         Bounds(5, "write outage partition", is_symmetry_assumed=True),
     ]
@@ -47,6 +50,7 @@ def test_no_acknowledged_write_is_lost(bounds):
         ("_describe_unproven_voters", None, 3, "write outage confirm"),
         ("_describe_marked_peers", None, 3, "write outage confirm partition"),
         ("_describe_unaware_peers", None, 3, "write outage partition confirm partition"),
+        ("_describe_absent_witnesses", None, 3, "stop partition write outage"),
         ("_needs_announcement", False, 3, "outage stall write outage"),
         ("_get_rank", (True, (0, 0), ""), 5, "write outage"),
     ],
@@ -64,6 +68,35 @@ def test_start_that_records_no_log_end_loses_a_write(monkeypatch):
         lambda item: resume_recording(item).update(start_entry=(0, 0)),
     )
     assert find_lost_write(3, "write outage confirm outage", is_symmetry_assumed=True)
+
+
+def test_witness_that_keeps_its_token_loses_a_write(monkeypatch):
+    monkeypatch.setattr(
+        start_model,
+        "contact_witnesses",
+        lambda server, names: server.update(contacted_names=server.uncontacted_names & names),
+    )
+    assert find_lost_write(3, "stop write outage", is_symmetry_assumed=True)
+
+
+def test_witnessed_disk_that_skips_the_waits_of_a_confirmed_one_loses_a_write(monkeypatch):
+    check_disk = start_model.check_disk
+    monkeypatch.setattr(
+        start_model, "check_disk", lambda *arguments: (check_disk(*arguments)[0], False)
+    )
+    assert find_lost_write(3, "write stop outage partition", is_symmetry_assumed=True)
+
+
+@pytest.mark.parametrize("server_count", [3, 4, 5])
+def test_witnessed_reboot_restores_a_bare_majority(server_count):
+    model = StartModel(Bounds(server_count, "stop"))
+    running = start_model.create_running_server((1,))
+    state = start_model.State((running,) * server_count)
+    witness_indexes = model.list_peer_indexes(0)[: server_count // 2]
+    state = dict(model.iterate_stops(state))["stop and reboot", 0, witness_indexes]
+    for _ in range(2):  # The announcement, and the start.
+        (state,) = model.iterate_polls(state, 0, witness_indexes)
+    assert state.servers[0].is_running
 
 
 def test_running_peer_with_every_write_cannot_prove_a_rebooted_disk(monkeypatch):

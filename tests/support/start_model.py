@@ -14,10 +14,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from layerfair._support.quorum import get_majority_count, get_minority_count
-from layerfair.supervisor import start_decision
-from layerfair.supervisor.disk import DiskRecord, Position
+from layerfair.supervisor import clean_stop, start_decision
+from layerfair.supervisor.disk import CleanStop, DiskRecord, Position
 from layerfair.supervisor.membership import EtcdMember
 from layerfair.supervisor.peers import PeerReport
+from layerfair.supervisor.session_tokens import SessionTokens
 from layerfair.supervisor.start_decision import (
     DiskState,
     Probe,
@@ -31,6 +32,7 @@ from layerfair.supervisor.start_decision import (
 from layerfair.supervisor.unproven_peers import select_unproven_peers
 
 POSITION = Position(0, 1)
+TOKEN = "token"
 QUORUM_VIEW = QuorumView(POSITION, EtcdMember(1, "", is_learner=False, has_started=True))
 
 
@@ -44,6 +46,8 @@ class Server:
     has_fault: bool = False
     marked_names: frozenset[str] = frozenset()
     is_confirmed: bool = False
+    witness_names: frozenset[str] = frozenset()
+    """Those of a clean stop, until the next record."""
     # In /dev/shm:
     memory_entry: tuple[int, int] | None = None
     start_entry: tuple[int, int] = (0, 0)
@@ -55,8 +59,14 @@ class Server:
     has_reached_quorum: bool = False
     stalled_result: "Server | None" = None
     """The outcome of a poll, which takes effect once the process resumes."""
+    # In the witnesses' processes, which hold the token of this server's latest clean stop:
+    uncontacted_names: frozenset[str] = frozenset()
+    contacted_names: frozenset[str] = frozenset()
+    """Those that this server has contacted since, but only in its current session."""
     # Unknown to the servers:
     has_lost_data: bool = False
+    stopped_copy: "Server | None" = None
+    """A snapshot of the disk after that stop."""
 
     @cache  # noqa: B019
     def update(self, **changes):
@@ -75,13 +85,28 @@ class State(NamedTuple):
     def replace_server(self, index, server):
         return State((*self.servers[:index], server, *self.servers[index + 1 :]), *self[1:])
 
+    def restart_server(self, index, server):
+        """The tokens that its process has issued end with it."""
+        names = {str(index)}
+        servers = tuple(
+            item.update(
+                uncontacted_names=item.uncontacted_names - names,
+                contacted_names=item.contacted_names - names,
+            )
+            if item.stopped_copy
+            else item
+            for item in self.servers
+        )
+        return State(servers, *self[1:]).replace_server(index, server)
+
 
 @dataclass(frozen=True)
 class Bounds:
     server_count: int
     schedule: str
     """Events in their order, each of which may be skipped: `write`, `read`, `outage`, `confirm`,
-    `partition` (polls that miss peers), `stall` (a poll that takes effect later), or `any`.
+    `partition` (polls that miss peers), `stall` (a poll that takes effect later), `any` of these,
+    or `stop` (a clean stop with witnesses, with or without a reboot).
     Complete polls, the end of a stall and the saving of records occur anywhere, without a limit."""
     is_symmetry_assumed: bool = False
     """Visit only one of the states that differ in the servers' order, although names break ties."""
@@ -117,15 +142,36 @@ def create_running_server(log):
     )
 
 
+def keep_tokens(server, source):
+    """Return `server` with the state of `source` that is not on its machine."""
+    if not (source.stopped_copy and (source.uncontacted_names or source.contacted_names)):
+        return server
+    return server.update(
+        stopped_copy=source.stopped_copy, uncontacted_names=source.uncontacted_names
+    )
+
+
+def contact_witnesses(server, names):
+    """The counterpart of `TokenIssuer.issue_tokens`."""
+    return server.update(
+        uncontacted_names=server.uncontacted_names - names,
+        contacted_names=server.contacted_names | (server.uncontacted_names & names),
+    )
+
+
 @cache
 def build_record(index, server):
     fault = "the disk is an old copy" if server.has_fault else None
-    record = DiskRecord(server_name=str(index), position=POSITION, member_id=1, fault=fault)
+    tokens = dict.fromkeys(server.witness_names, TOKEN)
+    stop = CleanStop(position=POSITION, last_entry=(0, 0), tokens=tokens) if tokens else None
+    record = DiskRecord(
+        server_name=str(index), position=POSITION, member_id=1, fault=fault, clean_stop=stop
+    )
     return record if server.log else None
 
 
 @cache
-def build_report(index, server):
+def build_report(index, server, has_previous_token=False):
     return PeerReport(
         server_name=str(index),
         record=build_record(index, server),
@@ -136,20 +182,25 @@ def build_report(index, server):
         is_start_announced=server.is_announced,
         marked_peer_names=() if server.is_proven is None else tuple(server.marked_names),
         has_reached_quorum=server.has_reached_quorum,
+        session_tokens=SessionTokens(TOKEN, TOKEN if has_previous_token else None),
     )
 
 
 def check_disk(server, reports):
-    """The counterpart of `disk_check._update_disk_state`."""
+    """The counterpart of `disk_check._update_disk_state`. Also returns `is_confirmed`."""
     entry, memory_entry = get_last_entry(server.log), server.memory_entry
     if server.has_fault or not server.log or any(map(int.__lt__, entry, memory_entry or ())):
-        return server.update(has_fault=True, reported_entry=entry)
-    is_proven = (bool(memory_entry) and entry >= server.start_entry) or server.is_confirmed
+        return server.update(has_fault=True, reported_entry=entry), False
+    is_confirmed = server.is_confirmed
+    if not (is_proven := (bool(memory_entry) and entry >= server.start_entry) or is_confirmed):
+        record = build_record(0, server)
+        is_proven = is_confirmed = clean_stop.is_confirmed_by_witnesses(record, entry, reports)
     marked_names = server.marked_names
-    if server.is_confirmed or not is_proven:
+    if is_confirmed or not is_proven:
         reports_by_name = {report.server_name: report for report in reports}
         marked_names = frozenset(select_unproven_peers(marked_names, reports_by_name))
-    return server.update(is_proven=is_proven, reported_entry=entry, marked_names=marked_names)
+    server = server.update(is_proven=is_proven, reported_entry=entry, marked_names=marked_names)
+    return server, is_confirmed
 
 
 def resume_recording(server):
@@ -167,7 +218,7 @@ def apply_decision(server, decision):
         case Start():
             if server.is_proven or decision.has_barrier:
                 server = resume_recording(server)
-            return server.update(is_running=True, is_announced=True)
+            return server.update(is_running=True, is_announced=True, contacted_names=frozenset())
     assert isinstance(decision, Rejoin)
     return None
 
@@ -183,18 +234,23 @@ class StartModel:
 
     def list_poll_results(self, index, server, visible_peers):
         """Return (whether the peers committed a barrier, the server) for each outcome of probes."""
-        reports = [build_report(*item) for item in visible_peers]
-        server = check_disk(server, reports)
+        server = contact_witnesses(server, {str(peer_index) for peer_index, _ in visible_peers})
+        reports = [
+            build_report(peer_index, peer, str(peer_index) in server.contacted_names)
+            for peer_index, peer in visible_peers
+        ]
+        server, is_confirmed = check_disk(server, reports)
         disk = DiskState(
             server_name=str(index),
             server_names=tuple(map(str, self.indexes)),
             server_directory=Path(),
             record=build_record(index, server),
             is_proven=bool(server.is_proven),
-            is_confirmed=server.is_confirmed,
+            is_confirmed=is_confirmed,
             last_entry=server.reported_entry,
             is_start_announced=server.is_announced,
             marker_paths=dict.fromkeys(server.marked_names, Path()),
+            witness_waiver_path=Path(),
         )
         entries = {
             str(peer_index): get_last_entry(peer.log) if peer.has_reached_quorum else None
@@ -253,12 +309,11 @@ class StartModel:
             if server.stalled_result:
                 yield ("resume", index), state.replace_server(index, server.stalled_result)
             elif not server.is_running:
-                peer_indexes = tuple(other for other in self.indexes if other != index)
-                for successor in self.iterate_polls(state, index, peer_indexes):
+                for successor in self.iterate_polls(state, index, self.list_peer_indexes(index)):
                     yield ("poll", index), successor
             elif server.has_reached_quorum:
                 # The new position exposes every earlier copy, as the last entry would.
-                recorded = create_running_server(server.log)
+                recorded = keep_tokens(create_running_server(server.log), server)
                 recorded = recorded.update(reported_entry=server.reported_entry)
                 yield ("save record", index), state.replace_server(index, recorded)
 
@@ -269,6 +324,7 @@ class StartModel:
             "has_fault",
             "marked_names",
             "is_confirmed",
+            "witness_names",
             "memory_entry",
             "start_entry",
             "has_lost_data",
@@ -277,16 +333,26 @@ class StartModel:
         rebooted = killed.update(memory_entry=None, start_entry=(0, 0), is_confirmed=False)
         emptied = REBOOTED_SERVER.update(log=(), has_fault=True, has_lost_data=True)
         kinds = {rebooted: "reboot", killed: "kill", emptied: "empty disk"}
-        for length in range(1, len(server.log) + bool(server.marked_names or server.has_fault)):
-            reverted = REBOOTED_SERVER.update(log=server.log[:length], has_lost_data=True)
+        has_later_files = bool(server.marked_names or server.has_fault or server.witness_names)
+        copies = {
+            length: REBOOTED_SERVER.update(log=server.log[:length])
+            for length in range(1, len(server.log) + has_later_files)
+        }
+        if server.stopped_copy:
+            copies["the stop"] = server.stopped_copy
+        for name, copy in copies.items():
+            reverted = copy.update(has_lost_data=True)
             without_reboot = reverted.update(
                 memory_entry=server.memory_entry, start_entry=server.start_entry
             )
-            kinds[without_reboot] = f"revert to {length}"
-            kinds[reverted] = f"revert to {length} and reboot"
+            if server.memory_entry and server.witness_names > copy.witness_names:
+                without_reboot = without_reboot.update(has_fault=True)  # A stop advances positions.
+            kinds[without_reboot] = f"revert to {name}"
+            kinds[reverted] = f"revert to {name} and reboot"
             if self.bounds.may_revert_memory:
-                kinds[reverted.update(memory_entry=(0, 0))] = f"revert to {length} with memory"
-        return [(kind, item) for item, kind in kinds.items() if item != server]
+                kinds[reverted.update(memory_entry=(0, 0))] = f"revert to {name} with memory"
+        restarts = ((kind, keep_tokens(item, server)) for item, kind in kinds.items())
+        return [(kind, item) for kind, item in restarts if item != server]
 
     def iterate_data_losses(self, state):
         lost_count = sum(server.has_lost_data for server in state.servers)
@@ -294,19 +360,34 @@ class StartModel:
         for index, server in enumerate(state.servers):
             for kind, restarted in self.list_restarts(server):
                 if restarted.has_lost_data and (may_lose_data or server.has_lost_data):
-                    yield (kind, index), state.replace_server(index, restarted)
+                    yield (kind, index), state.restart_server(index, restarted)
 
     def iterate_restarts(self, state):
         for index, server in enumerate(state.servers):
             for kind, restarted in self.list_restarts(server):
                 if kind in ("kill", "reboot"):
-                    yield (kind, index), state.replace_server(index, restarted)
+                    yield (kind, index), state.restart_server(index, restarted)
+
+    def iterate_stops(self, state):
+        for index, server in enumerate(state.servers):
+            if not server.has_reached_quorum:
+                continue
+            for visible_indexes in list_subsets(self.list_peer_indexes(index), 0):
+                reports = [build_report(other, state.servers[other]) for other in visible_indexes]
+                if names := frozenset(clean_stop.select_witness_tokens(len(self.indexes), reports)):
+                    copy = REBOOTED_SERVER.update(log=server.log, witness_names=names)
+                    rebooted = copy.update(stopped_copy=copy, uncontacted_names=names)
+                    stopped = rebooted.update(memory_entry=get_last_entry(server.log))
+                    for kind, item in (("stop", stopped), ("stop and reboot", rebooted)):
+                        yield (kind, index, visible_indexes), state.restart_server(index, item)
+
+    def list_peer_indexes(self, index):
+        return tuple(other for other in self.indexes if other != index)
 
     def iterate_partial_polls(self, state):
         for index, server in enumerate(state.servers):
             if not (server.is_running or server.stalled_result):
-                peer_indexes = tuple(other for other in self.indexes if other != index)
-                for visible_indexes in list_subsets(peer_indexes, 0):
+                for visible_indexes in list_subsets(self.list_peer_indexes(index), 0):
                     for polled in self.iterate_polls(state, index, visible_indexes):
                         yield index, visible_indexes, polled
 
@@ -317,7 +398,7 @@ class StartModel:
     def iterate_stalls(self, state):
         for index, visible_indexes, polled in self.iterate_partial_polls(state):
             if (result := polled.servers[index]).is_announced:
-                stalled = check_disk(state.servers[index], []).update(stalled_result=result)
+                stalled = check_disk(state.servers[index], [])[0].update(stalled_result=result)
                 yield ("stall", index, visible_indexes), polled.replace_server(index, stalled)
 
     def iterate_writes(self, state):
@@ -380,6 +461,8 @@ class StartModel:
             if event in ("outage", "any"):
                 added = omit_safe_states(list_new_states(states, self.iterate_data_losses))
                 added += list_new_states(omit_safe_states(states) + added, self.iterate_restarts)
+            if event == "stop":
+                added = list_new_states(states, self.iterate_stops, is_repeated=False)
             for name, steps in steps_by_event.items():
                 if event in (name, "any"):
                     added += list_new_states(states, *steps)
@@ -394,8 +477,12 @@ class StartModel:
 
 @cache
 def get_anonymous_key(server):
-    stalled_key = server.stalled_result and get_anonymous_key(server.stalled_result)
-    return repr(replace(server, marked_names=len(server.marked_names), stalled_result=stalled_key))
+    def anonymize_value(value):
+        if isinstance(value, Server):
+            return get_anonymous_key(value)
+        return len(value) if isinstance(value, frozenset) else value
+
+    return repr(list(map(anonymize_value, vars(server).values())))
 
 
 def flatten_trace(trace):

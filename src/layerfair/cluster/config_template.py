@@ -13,6 +13,8 @@ _COMMENTS = {
     "listen_host": 'The local IP address to listen on; "0.0.0.0" is every IPv4 interface.',
     "etcd_executable": "etcd 3.4 to 3.7: a path, or a name on PATH. One server needs none.",
     "etcd_quota_bytes": "The largest size of etcd's database. Keep it the same on every server.",
+    "assume_disk_never_reverted": "If true, a power loss needs no operator while a server is\n"
+    "# absent, but restoring this machine from a snapshot can lose acknowledged writes.",
     "cpu_count": "Cores to use. Default: all.",
     "http_worker_count": "Processes that serve requests. Default: derived from cpu_count.",
     "compute_worker_count": "Processes that aggregate. Default: derived from cpu_count.",

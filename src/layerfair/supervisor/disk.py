@@ -37,6 +37,18 @@ class Position(NamedTuple):
     sequence: int = 0
 
 
+class CleanStop(BaseModel):
+    """See `clean_stop`."""
+
+    model_config = ConfigDict(frozen=True)
+
+    position: Position
+    last_entry: tuple[int, int]
+    """The term and index of an entry that the Raft log had."""
+    tokens: dict[str, str]
+    """By the name of the witness."""
+
+
 class DiskRecord(BaseModel):
     model_config = ConfigDict(frozen=True)
 
@@ -57,6 +69,13 @@ class DiskRecord(BaseModel):
     """Why the member must never vote again."""
     is_rollback_accepted: bool = False
     """The disk is an old copy that the operator wants to use. Ends with its first quorum."""
+    clean_stop: CleanStop | None = None
+
+    @property
+    def latest_stop(self) -> CleanStop | None:
+        """None once the member has had a quorum since."""
+        stop = self.clean_stop
+        return stop if stop and stop.position == self.position else None
 
     @property
     def is_founding(self) -> bool:

@@ -13,6 +13,7 @@ from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.supervisor import etcd_cluster
 from layerfair.supervisor.bolt_file import read_applied_index
+from layerfair.supervisor.clean_stop import get_witness_waiver_path, is_confirmed_by_witnesses
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.etcd_process import get_database_path, get_etcd_directory, has_raft_log
 from layerfair.supervisor.file_scrub import find_database_damage
@@ -74,6 +75,19 @@ async def _check_files(
     return None, is_behind or await asyncio.to_thread(log_end.is_damaged)
 
 
+def _is_confirmed_without_operator(
+    config: ServerConfig, disk: LocalDisk, reports: Mapping[str, PeerReport]
+) -> bool:
+    """An unused disk may have replaced a lost one, which is no revert."""
+    record = disk.record
+    if record is None or record.fault or record.is_rollback_accepted or record.is_founding:
+        return False
+    return not disk.copies.is_log_truncated() and (
+        config.assume_disk_never_reverted
+        or is_confirmed_by_witnesses(record, disk.last_entry, reports.values())
+    )
+
+
 async def _update_disk_state(
     config: ServerConfig,
     disk: LocalDisk,
@@ -82,17 +96,21 @@ async def _update_disk_state(
     defect: str | None,
 ) -> DiskState:
     """Store what `reports` show about this disk and those of the peers."""
+    is_confirmed = False
     if (record := disk.record) and not record.fault:
         # A record of an earlier release has no checksum, so its evidence is not made permanent.
         verified = (r for r in reports.values() if r.record and r.record.deployment_id)
         await disk.save_fault(find_rollback(record, verified))
         has_cluster_run = any(r.record and not r.record.is_founding for r in reports.values())
         disk.is_proven = disk.copies.is_proven(record, is_log_suspect, has_cluster_run)
-        if not disk.is_proven or disk.copies.is_confirmed(record):
+        is_confirmed = disk.copies.is_confirmed(record)
+        if not (disk.is_proven or is_log_suspect):
+            disk.is_proven = is_confirmed = _is_confirmed_without_operator(config, disk, reports)
+        if not disk.is_proven or is_confirmed:
             disk.marked_peer_names = await asyncio.to_thread(
                 save_unproven_peers, config, record, reports
             )
-    is_confirmed = bool(record and not record.fault and disk.copies.is_confirmed(record))
+    waiver_path = get_witness_waiver_path(config, record) if record else None
     return DiskState(
         server_name=config.address.name,
         server_names=tuple(server.name for server in config.servers),
@@ -106,6 +124,7 @@ async def _update_disk_state(
         defect=defect,
         is_start_announced=disk.is_start_announced,
         marker_paths=read_markers(config, record) if record and is_confirmed else {},
+        witness_waiver_path=None if waiver_path and waiver_path.exists() else waiver_path,
     )
 
 

@@ -178,15 +178,20 @@ class PositionCopies:
         """
         if self.find_rollback(record):
             return False
-        if copy := self._read_memory_copy():
-            log_extent = read_log_extent(get_etcd_directory(self._config))
-            if log_extent >= copy.log_extent and not is_log_suspect:
-                return True
+        if (copy := self._read_memory_copy()) and not (is_log_suspect or self._is_log_behind(copy)):
+            return True
         if record.is_rollback_accepted:
             return False
         if record.is_founding and not (has_cluster_run or has_raft_log(self._config)):
             return True
         return self.is_confirmed(record)
+
+    def is_log_truncated(self) -> bool:
+        copies = filter(None, map(self._read_copy, self._list_paths()))
+        return any(map(self._is_log_behind, copies))
+
+    def _is_log_behind(self, copy: _PositionFile) -> bool:
+        return read_log_extent(get_etcd_directory(self._config)) < copy.log_extent
 
     def is_confirmed(self, record: DiskRecord) -> bool:
         copy = self._read_copy(_get_confirmation_path(self._config))

@@ -67,6 +67,10 @@ class LocalDisk:
             with suppress(OSError):
                 await self.save_record(self.record)
 
+    def get_last_entry(self) -> tuple[int, int]:
+        """Return `last_entry`, or a later entry that was recorded since."""
+        return max(self.last_entry, self.copies.get_recorded_entry())
+
     def get_fault(self) -> str | None:
         return self.record.fault if self.record else "the disk holds no usable etcd member"
 

@@ -34,6 +34,7 @@ from layerfair.supervisor.content_digest import ContentDigest
 from layerfair.supervisor.disk import DiskRecord
 from layerfair.supervisor.etcd_process import get_peer_listen_port, has_raft_log
 from layerfair.supervisor.etcd_versions import PeerVersions, parse_version
+from layerfair.supervisor.session_tokens import Session, SessionTokens, TokenIssuer
 from layerfair.supervisor.stores import get_local_host
 from layerfair.tls.acceptor import Acceptor
 from layerfair.tls.contexts import (
@@ -70,6 +71,7 @@ class _PeerMessage(BaseModel):
     """Only those that the cluster has committed."""
     empty_server_name: str | None = None
     """The sender's name, if it has no database. A replacement's address may not be known yet."""
+    session: Session | None = None
 
 
 class PeerReport(_PeerMessage):
@@ -104,6 +106,8 @@ class PeerReport(_PeerMessage):
     has_reached_quorum: bool = False
     """The running etcd process has answered a read, even if its database is unverified."""
     content_digest: ContentDigest | None = None
+    session_tokens: SessionTokens = SessionTokens()
+    """For the `session` of the request."""
 
     @property
     def has_usable_disk(self) -> bool:
@@ -132,6 +136,7 @@ async def serve_report(
     record_revision: Callable[[int], Awaitable[None]],
 ) -> AsyncIterator[None]:
     """A request with the parameter `revision` calls `record_revision`, and gets no report."""
+    token_issuer = TokenIssuer()
 
     async def handle_request(request: web.BaseRequest) -> web.Response:
         try:
@@ -159,7 +164,10 @@ async def serve_report(
         # After the loss of its disk, this server may know no current address to ask.
         with suppress(OSError, ConfigurationError):  # The next `fetch_reports` raises the latter.
             peers.learn_addresses(message.replaced_addresses)
-        return web.json_response(text=get_report().model_dump_json())
+        report = get_report()
+        if message.session:
+            report.session_tokens = token_issuer.issue_tokens(message.session)
+        return web.json_response(text=report.model_dump_json())
 
     server = web.Server(handle_request, access_log=None)
     runner = web.ServerRunner(server, shutdown_timeout=0.1)
@@ -186,6 +194,7 @@ class Peers:
         self.servers = config.servers
         self.deployment_id = read_deployment_id(config)
         self.unreachable_names: tuple[str, ...] = ()
+        self.session: Session | None = None
         self._config = config
         self._is_migrated = False
         self._empty_report_times: dict[str, float] = {}
@@ -363,6 +372,7 @@ class Peers:
             deployment_id=self.deployment_id,
             replaced_addresses=self.list_replaced_addresses(),
             empty_server_name=None if has_raft_log(self._config) else self._config.address.name,
+            session=self.session,
         )
         try:
             async with self._session.get(url, data=message.model_dump_json()) as reply:

@@ -26,6 +26,7 @@ from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor import disk, etcd_cluster
 from layerfair.supervisor.activation import wait_for_cluster
 from layerfair.supervisor.child_sockets import reset_accepted_connections
+from layerfair.supervisor.clean_stop import save_clean_stop
 from layerfair.supervisor.comparison_decision import Outcome
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.disk_check import find_disk_fault
@@ -50,6 +51,7 @@ from layerfair.supervisor.quota import QuotaMaintainer
 from layerfair.supervisor.rejoin import add_learner, announce_address, promote_learner
 from layerfair.supervisor.rollback_seal import seal_after_rollback
 from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
+from layerfair.supervisor.session_tokens import create_session
 from layerfair.supervisor.standalone import wait_for_database, watch_database
 from layerfair.supervisor.stores import open_confirmed_store, open_local_etcd
 from layerfair.supervisor.value_digests import store_value_digests
@@ -94,6 +96,7 @@ class _Supervisor:
     ) -> None:
         self._config = config
         self._peers = peers
+        peers.session = create_session(config.address.name)
         self._condition = condition
         self._list_machines = list_machines
         self._disk = LocalDisk(config)
@@ -116,7 +119,7 @@ class _Supervisor:
             is_etcd_running=self._scrubber is not None,
             is_migrated=self._peers.is_migrated(),
             is_disk_proven=self._disk.is_proven,
-            last_entry=max(self._disk.last_entry, self._disk.copies.get_recorded_entry()),
+            last_entry=self._disk.get_last_entry(),
             database_state=self._scrubber.database_state if self._scrubber else "unverified",
             is_database_malformed=is_malformed,
             is_database_copy=scrubber.provenance.is_copy() if scrubber else False,
@@ -176,6 +179,7 @@ class _Supervisor:
         )
         check_cluster_version(version, None if fault else read_disk_version(config), peer_versions)
         self._has_promotion_timed_out = False
+        self._peers.session = create_session(address.name)  # The witnesses confirm only one start.
 
         record = self._disk.record
         if record is None or fault is not None:
@@ -202,8 +206,16 @@ class _Supervisor:
         await asyncio.to_thread(save_disk_version, config, version)
         provenance = Provenance(config)
         await asyncio.to_thread(provenance.save_changes)
-        async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
-            await self._monitor_process(etcd.child, record, provenance)
+        try:
+            async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
+                await self._monitor_process(etcd.child, record, provenance)
+        except asyncio.CancelledError:
+            if self._disk.record and self._disk.record.position > record.position:
+                try:
+                    await save_clean_stop(config, self._disk, self._peers)
+                except (OSError, ConfigurationError) as error:
+                    logger.warning("cannot record the clean stop: %s", error)
+            raise
         is_damaged = etcd.has_reported_damage and not await asyncio.to_thread(_is_disk_full, config)
         self._damage_report_count = self._damage_report_count + 1 if is_damaged else 0
         logger.warning(

@@ -41,6 +41,8 @@ class DiskState:
     is_start_announced: bool = False
     marker_paths: Mapping[str, Path] = field(default_factory=dict)
     """The existing files of `unproven_peers`, by server name."""
+    witness_waiver_path: Path | None = None
+    """The file that ends the wait for the witnesses of `clean_stop`. None if it exists."""
 
     @property
     def fault(self) -> str | None:
@@ -133,6 +135,8 @@ def decide_start(
         recovery = describe_recovery(disk.server_directory, suspected_fault)
         return Wait(f"{suspected_fault}; {recovery}")
     if reason := _describe_missing_disks(disk, reports) or _describe_damage(disk, reports):
+        return Wait(reason)
+    if reason := _describe_absent_witnesses(disk, reports):
         return Wait(reason)
     is_log_complete = results.has_barrier or _has_latest_log(disk, reports, results)
     if not is_log_complete and (wait := _find_unsafe_election(disk, reports)):
@@ -248,6 +252,18 @@ def _describe_damage(disk: DiskState, reports: Collection[PeerReport]) -> str | 
     if disk.database_damage and _list_absent_names(disk, reports):
         return f"{disk.database_damage}; start the missing servers"
     return None
+
+
+def _describe_absent_witnesses(disk: DiskState, reports: Collection[PeerReport]) -> str | None:
+    """Until one has answered, they would confirm a copy of this disk that lacks later writes."""
+    stop, path = disk.record and disk.record.latest_stop, disk.witness_waiver_path
+    if not (stop and path) or any(report.server_name in stop.tokens for report in reports):
+        return None
+    return (
+        f"this server was stopped while its majority consisted of it and {', '.join(stop.tokens)}, "
+        "which cannot be reached. Start one of those servers or, once none of their processes "
+        f"can resume, run on this machine: touch {shlex.quote(str(path))}"
+    )
 
 
 def _find_unsafe_election(disk: DiskState, reports: Collection[PeerReport]) -> Wait | None:

@@ -1,0 +1,37 @@
+"""Lets a peer prove that it has not contacted this process since its clean stop.
+
+A peer starts a new session with its process, and after each check of its disk. See `clean_stop`.
+"""
+
+import secrets
+from typing import NamedTuple
+
+
+class Session(NamedTuple):
+    server_name: str
+    session_id: str
+
+
+class SessionTokens(NamedTuple):
+    current: str | None = None
+    previous: str | None = None
+    """Of the same peer's session that made the last request before this session."""
+
+
+def create_session(server_name: str) -> Session:
+    return Session(server_name, secrets.token_hex(16))
+
+
+class TokenIssuer:
+    """Stores nothing, so the end of this process invalidates its tokens."""
+
+    def __init__(self) -> None:
+        self._sessions: dict[str, tuple[Session, SessionTokens]] = {}
+
+    def issue_tokens(self, session: Session) -> SessionTokens:
+        """A delayed request of an ended session gets a new token, so it restores no old one."""
+        latest_session, tokens = self._sessions.get(session.server_name, (None, SessionTokens()))
+        if session != latest_session:
+            tokens = SessionTokens(secrets.token_hex(16), tokens.current)
+            self._sessions[session.server_name] = session, tokens
+        return tokens

@@ -1,0 +1,211 @@
+"""A reboot or power loss while a minority of servers is absent."""
+
+import os
+import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from support.cluster import start_cluster
+from support.commands import run_command
+from support.injection import wait_until_healthy
+from support.metadata_cluster import (
+    POSTPONE_RECORDS,
+    copy_disk,
+    read_record,
+    read_value,
+    restore_disk,
+    start_servers,
+    use_metadata_server,
+    wait_for_log,
+    wait_until_recorded,
+    write_value,
+)
+from support.training_load import check_receipts, train_until, wait_for_rounds
+from support.volumes import mount_shared_memory
+
+from layerfair.supervisor.activation import create_metadata
+from layerfair.supervisor.clean_stop import is_confirmed_by_witnesses
+from layerfair.supervisor.disk import CleanStop, DiskRecord, Position, save_record
+from layerfair.supervisor.disk_proof import PositionCopies
+from layerfair.supervisor.etcd_process import get_etcd_directory
+from layerfair.supervisor.peers import PeerReport
+from layerfair.supervisor.raft_log import read_log_end
+from layerfair.supervisor.session_tokens import TokenIssuer, create_session
+
+
+@contextmanager
+def run_under_load(directory, server_count, **settings):
+    """Each start of a server is a reboot, since it gets an empty `/dev/shm`."""
+    cluster = start_cluster(directory, server_count=server_count, round_seconds=0.3, **settings)
+    for server in cluster.servers:
+        mount_shared_memory(server)
+    is_done = threading.Event()
+    with cluster, ThreadPoolExecutor() as executor:
+        wait_until_healthy(cluster)
+        members = [
+            executor.submit(train_until, kit, is_done) for kit in cluster.member_kits.values()
+        ]
+        try:
+            wait_for_rounds(cluster.admin_kit, 1)
+            yield cluster
+        finally:
+            is_done.set()
+        check_receipts(cluster.admin_kit, [item for member in members for item in member.result()])
+        assert not any("rejoining" in server.log_path.read_text() for server in cluster.servers)
+
+
+@pytest.mark.parametrize("server_count", [3, 5])
+def test_rounds_continue_after_reboots_without_a_minority(tmp_path, server_count):
+    with run_under_load(tmp_path, server_count) as cluster:
+        for server in cluster.servers[: server_count // 2]:
+            server.kill()
+        for server in cluster.servers[-2:]:  # The first reboot follows the failure at once.
+            server.stop()
+            server.start()
+            server.wait_until_ready()
+            wait_for_rounds(cluster.admin_kit, 2)
+
+
+def test_rounds_continue_after_a_power_loss_of_disks_that_are_never_reverted(tmp_path):
+    with run_under_load(tmp_path, 3, assume_disk_never_reverted=True) as cluster:
+        for server in cluster.servers:
+            server.kill()
+        for server in cluster.servers[1:]:
+            server.start()
+        cluster.servers[1].wait_until_ready()
+        wait_for_rounds(cluster.admin_kit, 2)
+
+
+def delete_position_copies(server):
+    """As after a reboot of a machine whose server directory may have been reverted too."""
+    copies = PositionCopies(server.config)
+    copies.memory_path.unlink(), copies.directory_path.unlink()
+
+
+async def stop_with_witness(cluster):
+    """Kill the third server, stop the first, and return a copy of the first one's disk."""
+    a, _, c = cluster.servers
+    c.kill()
+    a.stop()
+    assert read_record(a).latest_stop.tokens.keys() == {"server-2"}
+    return copy_disk(a)
+
+
+async def assert_waits(server, pattern):
+    server.log_path.unlink()
+    server.start()
+    await wait_for_log(server, f"waiting to start etcd: .*{pattern}")
+
+
+async def test_witness_confirms_a_stop_only_once(start_metadata_cluster):
+    a, b, c = servers = (cluster := await start_metadata_cluster(3)).servers
+    copy_directory = await stop_with_witness(cluster)
+    delete_position_copies(a)
+    a.command[1:2] = ["-c", POSTPONE_RECORDS]  # The witness then stores no later position.
+    a.start()
+    await write_value(b, b"2")
+    a.kill()
+    restore_disk(a, copy_directory)
+    delete_position_copies(a)
+    use_metadata_server(a)
+    await assert_waits(a, "server-3 cannot be reached.*--confirm-disk")
+    c.start()
+    assert [await read_value(server) for server in servers] == [b"2"] * 3
+
+
+@pytest.mark.parametrize("is_destroyed", [False, True], ids=["resumed", "destroyed"])
+async def test_stopped_server_starts_only_after_reaching_a_witness(
+    start_metadata_cluster, is_destroyed
+):
+    a, b, c = (cluster := await start_metadata_cluster(3)).servers
+    await stop_with_witness(cluster)
+    b.pause()
+    c.start()
+    run_command(None, "server", a.config.directory, "--confirm-disk")
+    await assert_waits(a, "consisted of it and server-2")
+    if is_destroyed:
+        b.wipe()
+        Path(re.search(r"this machine: touch (\S+)", a.log_path.read_text())[1]).touch()
+    else:
+        b.resume()
+    assert [await read_value(server) for server in (a, c)] == [b"1"] * 2
+
+
+async def test_witness_is_not_needed_after_the_next_quorum(start_metadata_cluster):
+    a, b, c = (cluster := await start_metadata_cluster(3)).servers
+    await stop_with_witness(cluster)
+    a.start()
+    await wait_until_recorded(a, [a])
+    a.kill(), b.kill()
+    await start_servers([a, c])
+
+
+async def test_stop_beside_a_majority_needs_no_witness(start_metadata_cluster):
+    a, b, _ = (await start_metadata_cluster(3)).servers
+    a.stop()
+    b.kill()
+    await start_servers([a])
+
+
+@pytest.mark.parametrize(
+    ("last_entry", "previous_tokens", "is_confirmed"),
+    [
+        ((2, 10), {"b": "1", "c": "2"}, True),
+        ((2, 9), {"b": "1", "c": "2"}, False),
+        ((1, 11), {"b": "1", "c": "2"}, False),
+        ((2, 10), {"b": "1"}, False),
+        ((2, 10), {"b": "1", "c": None}, False),
+        ((2, 10), {"b": "1", "c": "3", "d": "2"}, False),
+    ],
+)
+def test_confirmation_needs_the_whole_log_and_every_witness(
+    last_entry, previous_tokens, is_confirmed
+):
+    stop = CleanStop(position=Position(0, 5), last_entry=(2, 10), tokens={"b": "1", "c": "2"})
+    record = DiskRecord(server_name="a", position=stop.position, clean_stop=stop)
+    reports = [
+        PeerReport(
+            server_name=name, record=None, is_etcd_running=True, session_tokens=("new", token)
+        )
+        for name, token in previous_tokens.items()
+    ]
+    assert is_confirmed_by_witnesses(record, last_entry, reports) == is_confirmed
+
+
+def test_delayed_request_restores_no_token():
+    issuer, (first, second, third) = TokenIssuer(), (create_session("a") for _ in range(3))
+    token = issuer.issue_tokens(first).current
+    issuer.issue_tokens(create_session("b"))
+    assert [issuer.issue_tokens(second).previous for _ in range(2)] == [token] * 2
+    issuer.issue_tokens(first)
+    assert issuer.issue_tokens(third).previous != token
+
+
+@pytest.mark.parametrize(
+    ("fault", "pattern"),
+    [("old copy", "is an old copy"), ("truncation", "--confirm-disk"), ("empty", "--confirm-disk")],
+)
+async def test_disk_that_is_never_reverted_is_still_checked(start_metadata_cluster, fault, pattern):
+    a, b, c = servers = (await start_metadata_cluster(3, assume_disk_never_reverted=True)).servers
+    copy_directory = copy_disk(a)
+    await wait_until_recorded(a, [a])
+    for server in servers:
+        server.kill()
+        PositionCopies(server.config).memory_path.unlink()
+    if fault == "old copy":
+        restore_disk(a, copy_directory)
+    elif fault == "truncation":
+        (path,) = (directory := get_etcd_directory(a.config)).glob("member/wal/*.wal")
+        os.truncate(path, (await read_log_end(directory, Path.read_bytes)).offset)
+    else:
+        a.wipe()
+        PositionCopies(a.config).directory_path.unlink()
+        create_metadata(a.config)
+        save_record(c.config, read_record(c).model_copy(update={"observed_positions": {}}))
+    await assert_waits(c, "1 of the 2 needed servers")
+    await assert_waits(a, pattern)
+    b.start()
+    assert [await read_value(server) for server in servers] == [b"1"] * 3
