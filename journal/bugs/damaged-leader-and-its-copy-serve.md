@@ -22,3 +22,4 @@ The two no longer serve. Still open: etcd can overwrite the last intact database
 - **Wrong guess:** That a digest of all keys must be a key, which would make all transactions conflict.
 - **Tests:** `tests/supervisor/test_database_copies.py`: `test_copy_with_a_corrupt_key_waits_for_the_absent_server`,
   `test_diverged_leader_and_its_copy_give_no_wrong_answer` (a changed value and a lost key) and `test_copy_confirms_no_read_of_its_running_source`.
+  The open part is the expected failure `test_lagging_intact_database_survives_a_damaged_leader`.

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from support.cluster import copy_deployment, wait_until
 from support.commands import run_command
+from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import (
     POSTPONE_COMPARISONS,
     connect,
@@ -237,6 +238,32 @@ async def read_raft_index(server):
         return int((await retry_until(member.gateway.read_status))["raftIndex"])
 
 
+async def force_snapshot_for_absent_servers(server):
+    last_index = await read_raft_index(server) + 10_500
+    async with connect_to_member(server) as member:
+        while await read_raft_index(server) < last_index:
+            body = {"key": "/w=="}
+            await asyncio.gather(
+                *(member.gateway.call("kv/deleterange", body, 60) for _ in range(100))
+            )
+
+
+@mark_known_issue("etcd overwrites the database of a lagging member during a dispute")
+async def test_lagging_intact_database_survives_a_damaged_leader(start_metadata_cluster):
+    damaged, intact, lagging = await stop_third_server(await start_metadata_cluster(3))
+    intact.kill()
+    modify_value(damaged)
+    lagging.start()
+    await wait_for_value([lagging], MODIFIED_VALUE)
+    await force_snapshot_for_absent_servers(damaged)  # Each read of a client adds such an entry.
+    damaged.kill(), damaged.start()  # etcd keeps its log for 30 s after it has sent a snapshot.
+    await wait_for_reports([damaged], has_reached_quorum=True)
+    intact.start()
+    async with connect_to_member(intact) as member:
+        value = (await retry_until(lambda: member.read("receipt"))).get("receipt").value
+    check_promise(value == ORIGINAL_VALUE, "the only intact database was overwritten")
+
+
 async def test_copy_confirms_no_read_of_its_running_source(start_metadata_cluster):
     async def is_log_constant():
         index = await read_raft_index(damaged)
@@ -272,13 +299,8 @@ async def test_copy_of_a_verified_copy_serves_without_its_source(start_metadata_
     third.stop()
     await start_servers([second])
     old_inode = get_database_path(third.config).stat().st_ino
-    last_index = await read_raft_index(second) + 10_500
+    await force_snapshot_for_absent_servers(second)
     async with connect_to_member(second) as member:
-        while await read_raft_index(second) < last_index:
-            body = {"key": "/w=="}
-            await asyncio.gather(
-                *(member.gateway.call("kv/deleterange", body, 60) for _ in range(100))
-            )
         await member.commit(Transaction(puts={"version": b"2"}, delete_prefixes=["padding-"]))
     first.kill()
     await start_servers([third])

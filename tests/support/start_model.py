@@ -51,6 +51,8 @@ class Server:
     # In /dev/shm:
     memory_entry: tuple[int, int] | None = None
     start_entry: tuple[int, int] = (0, 0)
+    is_stop_recorded: bool = False
+    """The position of a clean stop, which exposes each copy without `witness_names`."""
     # In the process:
     is_proven: bool | None = None
     reported_entry: tuple[int, int] = (0, 0)
@@ -75,6 +77,8 @@ class Server:
 
 intern_server = cache(Server)
 REBOOTED_SERVER = Server().update()
+MEMORY_FIELDS = {"memory_entry": None, "start_entry": (0, 0), "is_stop_recorded": False}
+"""Those in /dev/shm, with their values after a reboot."""
 
 
 class State(NamedTuple):
@@ -189,7 +193,9 @@ def build_report(index, server, has_previous_token=False):
 def check_disk(server, reports):
     """The counterpart of `disk_check._update_disk_state`. Also returns `is_confirmed`."""
     entry, memory_entry = get_last_entry(server.log), server.memory_entry
-    if server.has_fault or not server.log or any(map(int.__lt__, entry, memory_entry or ())):
+    is_old = any(map(int.__lt__, entry, memory_entry or ()))
+    is_old |= server.is_stop_recorded and not server.witness_names
+    if server.has_fault or not server.log or is_old:
         return server.update(has_fault=True, reported_entry=entry), False
     is_confirmed = server.is_confirmed
     if not (is_proven := (bool(memory_entry) and entry >= server.start_entry) or is_confirmed):
@@ -325,12 +331,11 @@ class StartModel:
             "marked_names",
             "is_confirmed",
             "witness_names",
-            "memory_entry",
-            "start_entry",
+            *MEMORY_FIELDS,
             "has_lost_data",
         )
         killed = REBOOTED_SERVER.update(**{name: getattr(server, name) for name in kept_names})
-        rebooted = killed.update(memory_entry=None, start_entry=(0, 0), is_confirmed=False)
+        rebooted = killed.update(**MEMORY_FIELDS, is_confirmed=False)
         emptied = REBOOTED_SERVER.update(log=(), has_fault=True, has_lost_data=True)
         kinds = {rebooted: "reboot", killed: "kill", emptied: "empty disk"}
         has_later_files = bool(server.marked_names or server.has_fault or server.witness_names)
@@ -342,11 +347,7 @@ class StartModel:
             copies["the stop"] = server.stopped_copy
         for name, copy in copies.items():
             reverted = copy.update(has_lost_data=True)
-            without_reboot = reverted.update(
-                memory_entry=server.memory_entry, start_entry=server.start_entry
-            )
-            if server.memory_entry and server.witness_names > copy.witness_names:
-                without_reboot = without_reboot.update(has_fault=True)  # A stop advances positions.
+            without_reboot = reverted.update(**{key: getattr(server, key) for key in MEMORY_FIELDS})
             kinds[without_reboot] = f"revert to {name}"
             kinds[reverted] = f"revert to {name} and reboot"
             if self.bounds.may_revert_memory:
@@ -377,7 +378,8 @@ class StartModel:
                 if names := frozenset(clean_stop.select_witness_tokens(len(self.indexes), reports)):
                     copy = REBOOTED_SERVER.update(log=server.log, witness_names=names)
                     rebooted = copy.update(stopped_copy=copy, uncontacted_names=names)
-                    stopped = rebooted.update(memory_entry=get_last_entry(server.log))
+                    entry = get_last_entry(server.log)
+                    stopped = rebooted.update(memory_entry=entry, is_stop_recorded=True)
                     for kind, item in (("stop", stopped), ("stop and reboot", rebooted)):
                         yield (kind, index, visible_indexes), state.restart_server(index, item)
 
