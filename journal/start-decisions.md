@@ -57,4 +57,5 @@ B pauses before A has caught up, and C, which never received the record of its a
 
 With one more condition, a variant of the model lost nothing: **A's first quorum must include B.** That covered three servers and one write, followed by
 `outage partition outage partition` (79,378 states) or `outage confirm partition` (28,406). The variant assumes that B's knowledge is right.
-A would have to refuse Raft connections from and to C until its first quorum. Neither that nor the committed absence is built.
+A would have to refuse Raft connections from and to C until its first quorum. Neither that nor the committed absence is built,
+because B cannot have that knowledge: see [clean stops](clean-stops.md).

@@ -16,7 +16,7 @@ Fixed for a server whose log is not behind, and otherwise open.
   disk by ten reads. It elected a leader without those committed entries, and the intact server could not follow. A starting server now
   also asks each running etcd for its commit index. The same test covers that.
 - **Cost:** None.
-- **Still open:** A rebooted server whose log is behind. It may have lost a write, and the failing peer may start at any moment and elect a
+- **Still open:** A rebooted server whose log is behind, unless the witnesses of a [clean stop](../clean-stops.md) confirm it. It may have lost a write, and the failing peer may start at any moment and elect a
   leader with it, so a timeout is unsafe. If only the failing peer has the later entries, no fix is possible. Otherwise that peer would have
   to promise durably not to vote, which was not attempted. The testers' cases with a full disk and a damaged snapshot file passed once each.
   That with a blocked port passed in 3 of 5 runs, with equal logs. In the one failure whose logs were read, the blocked server had one more entry.

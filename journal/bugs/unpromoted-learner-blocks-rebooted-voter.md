@@ -7,7 +7,7 @@ Partly open. No data is lost.
   until `--confirm-disk`.
 - **Cause:** The learner saved its intent although no quorum existed. The follower then counted it as a voter, and waited for it and the leader.
 - **Fix:** The learner commits a barrier before it saves the intent.
-- **Still open:** A voter that is lost between that barrier and a successful promotion, and then reboots, still waits.
+- **Still open:** A voter that is lost between that barrier and a successful promotion, and then reboots, still waits. After a [clean stop](../clean-stops.md), it does not.
 - **Rejected:** Asking the running members whether it is still a learner. They may hold a committed promotion that they have not applied, and
   a reverted voter could then elect a leader. Removing the intent brings back a lost update.
 - **Cost:** One more Raft entry for each attempt.

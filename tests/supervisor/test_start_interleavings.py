@@ -6,7 +6,7 @@ import pytest
 from support import start_model
 from support.start_model import Bounds, StartModel
 
-from layerfair.supervisor import start_decision
+from layerfair.supervisor import clean_stop, start_decision
 from layerfair.supervisor.start_decision import Start
 
 BOUNDS = [
@@ -15,6 +15,8 @@ BOUNDS = [
     Bounds(3, "write outage confirm outage", is_symmetry_assumed=True),
     Bounds(5, "write outage", is_symmetry_assumed=True),
     Bounds(3, "stop partition write outage partition", is_symmetry_assumed=True),
+    Bounds(3, "stop loss partition write loss partition"),
+    Bounds(5, "stop loss partition write loss", is_symmetry_assumed=True),
 ]
 if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md has their durations.
     BOUNDS += [
@@ -25,6 +27,8 @@ if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md h
         Bounds(3, "any any any any", is_symmetry_assumed=True),
         Bounds(3, "write stop outage partition"),
         Bounds(3, "stop partition write outage partition"),
+        Bounds(3, "stop outage confirm partition write outage", is_symmetry_assumed=True),
+        Bounds(5, "stop loss partition write loss partition", is_symmetry_assumed=True),
         Bounds(5, "write outage confirm", is_symmetry_assumed=True),
         Bounds(5, "write outage partition", is_symmetry_assumed=True),
     ]
@@ -77,6 +81,26 @@ def test_witness_that_keeps_its_token_loses_a_write(monkeypatch):
         lambda server, names: server.update(contacted_names=server.uncontacted_names & names),
     )
     assert find_lost_write(3, "stop write outage", is_symmetry_assumed=True)
+
+
+def select_any_voters(server_count, reports):
+    return {report.server_name: start_model.TOKEN for report in reports if report.is_voting}
+
+
+def is_confirmed_by_one_witness(record, last_entry, reports):
+    return bool(record.latest_stop) and any(report.session_tokens.previous for report in reports)
+
+
+@pytest.mark.parametrize(
+    ("function_name", "planted_function"),
+    [
+        ("select_witness_tokens", select_any_voters),
+        ("is_confirmed_by_witnesses", is_confirmed_by_one_witness),
+    ],
+)
+def test_too_few_witnesses_lose_a_write(monkeypatch, function_name, planted_function):
+    monkeypatch.setattr(clean_stop, function_name, planted_function)
+    assert find_lost_write(5, "stop partition write loss", is_symmetry_assumed=True)
 
 
 def test_witnessed_disk_that_skips_the_waits_of_a_confirmed_one_loses_a_write(monkeypatch):

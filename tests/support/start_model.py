@@ -33,6 +33,7 @@ from layerfair.supervisor.unproven_peers import select_unproven_peers
 
 POSITION = Position(0, 1)
 TOKEN = "token"
+LOSS_EVENTS = ("outage", "loss", "any")
 QUORUM_VIEW = QuorumView(POSITION, EtcdMember(1, "", is_learner=False, has_started=True))
 
 
@@ -110,7 +111,7 @@ class Bounds:
     schedule: str
     """Events in their order, each of which may be skipped: `write`, `read`, `outage`, `confirm`,
     `partition` (polls that miss peers), `stall` (a poll that takes effect later), `any` of these,
-    or `stop` (a clean stop with witnesses, with or without a reboot).
+    `stop` (a clean stop with witnesses, with or without a reboot), or `loss` (of one disk's data).
     Complete polls, the end of a stall and the saving of records occur anywhere, without a limit."""
     is_symmetry_assumed: bool = False
     """Visit only one of the states that differ in the servers' order, although names break ties."""
@@ -428,7 +429,7 @@ class StartModel:
         if state.acknowledged_term == 1:
             return not later_events.isdisjoint(["write", "any"])
         count = sum(bool(s.log) and state.acknowledged_term not in s.log for s in state.servers)
-        return count >= self.majority_count or not later_events.isdisjoint(["outage", "any"])
+        return count >= self.majority_count or not later_events.isdisjoint(LOSS_EVENTS)
 
     def get_key(self, state):
         if not self.bounds.is_symmetry_assumed:
@@ -463,8 +464,8 @@ class StartModel:
             if event in ("outage", "any"):
                 added = omit_safe_states(list_new_states(states, self.iterate_data_losses))
                 added += list_new_states(omit_safe_states(states) + added, self.iterate_restarts)
-            if event == "stop":
-                added = list_new_states(states, self.iterate_stops, is_repeated=False)
+            if steps := {"stop": self.iterate_stops, "loss": self.iterate_data_losses}.get(event):
+                added = list_new_states(states, steps, is_repeated=False)
             for name, steps in steps_by_event.items():
                 if event in (name, "any"):
                     added += list_new_states(states, *steps)
