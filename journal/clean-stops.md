@@ -40,6 +40,9 @@ At a clean stop, a server that completes a bare majority stores the tokens of th
 these witnesses has answered, and each majority of the other servers includes one. If all witnesses return the stored tokens as the previous ones, no session
 came in between, so etcd has not run since that record was written. The Raft log must also reach the last recorded entry.
 
+If an absent voter returns and reaches a quorum, a witness revokes its token, and the reports relay that. The stopped server can then start without a witness.
+The enumeration omits this, since it only ends a wait after a token has become invalid.
+
 Such a disk, and one with the setting, count as confirmed, with the waits of a confirmed disk. No request, Raft entry or disk write is added while etcd runs.
 
 ## Costs
@@ -47,6 +50,7 @@ Such a disk, and one with the setting, count as confirmed, with the waits of a c
 - Such a stop takes 2 s longer. The delay lets servers that are stopped together drop out as witnesses.
 - Between that stop and the next start, the server depends on a witness, even without a reboot. Stop three servers one after another and start the first two: the
   second now waits for the third, or for a file that the operator creates. Before, it did not.
+- A revocation is kept only in memory, and a witness whose process has restarted makes none. If that witness is then lost, the stopped server waits.
 - Nothing is confirmed if a witness's process restarts meanwhile.
 
 ## Results
@@ -84,4 +88,6 @@ On five servers, `stop write outage` was abandoned after ten minutes.
 
 - That a witnessed disk is simply proven. A reverted peer can start because it counts on this unproven disk not to vote, and the two then elect a leader.
 - That the stop must send its proof to the witnesses. A delayed copy of that request would restore a used proof. Tokens that the witnesses issue need no request.
+- That only a stop of all servers would notice the wait for a witness. `test_copy_of_a_verified_copy_serves_without_its_source` failed: B stopped, C returned, A died, and
+  B waited. Hence the revocation. Deriving it from the witness's position would be durable, but a position can advance without a quorum.
 - The model's first counterexample was false: it kept the evidence of the stop's position on the disk, and the real one is in `/dev/shm`.

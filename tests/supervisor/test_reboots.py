@@ -143,6 +143,15 @@ async def test_witness_is_not_needed_after_the_next_quorum(start_metadata_cluste
     await start_servers([a, c])
 
 
+async def test_witness_is_not_needed_after_the_absent_server_has_returned(start_metadata_cluster):
+    a, b, c = (cluster := await start_metadata_cluster(3)).servers
+    await stop_with_witness(cluster)
+    await start_servers([c])
+    await wait_until_recorded(c, [c])  # It has then compared its database with the witness's.
+    b.kill()
+    await start_servers([a])
+
+
 async def test_stop_beside_a_majority_needs_no_witness(start_metadata_cluster):
     a, b, _ = (await start_metadata_cluster(3)).servers
     a.stop()
@@ -182,6 +191,14 @@ def test_delayed_request_restores_no_token():
     assert [issuer.issue_tokens(second).previous for _ in range(2)] == [token] * 2
     issuer.issue_tokens(first)
     assert issuer.issue_tokens(third).previous != token
+
+
+def test_only_a_voter_that_is_no_witness_revokes_the_token_of_a_stop():
+    issuer = TokenIssuer()
+    issuer.issue_tokens(create_session("e"))
+    token = issuer.issue_tokens(create_session("a"), witness_names=("b", "c")).current
+    assert [issuer.revoke_tokens(name) for name in "acdd"] == [[], [], [token], []]
+    assert issuer.issue_tokens(create_session("a")).previous is None
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,9 @@
 """Lets the running peers confirm a disk after a reboot, if they have no majority without it.
 
 After etcd has exited, the server stores the token of its session with each of those peers, the
-witnesses. It starts etcd again only after a request to a witness, which invalidates that token. So
-if all tokens are still valid, etcd has not run since, and the disk that holds them is current.
+witnesses. It starts etcd again only once a token is invalid: after its own request to a witness, or
+after a revocation, which follows the return of an absent voter. So if all tokens are still valid,
+etcd has not run since, and the disk that holds them is current.
 See journal/clean-stops.md.
 """
 
@@ -58,6 +59,7 @@ async def save_clean_stop(config: ServerConfig, disk: LocalDisk, peers: Peers) -
         return
     if tokens := select_witness_tokens(server_count, (await peers.fetch_reports()).values()):
         await asyncio.sleep(WITNESS_CHECK_DELAY_SECONDS)
+        peers.witness_names = tuple(tokens)
         reports = await peers.fetch_named_reports(tokens)
         tokens = select_witness_tokens(server_count, reports.values())
     if not tokens:

@@ -72,6 +72,10 @@ class _PeerMessage(BaseModel):
     empty_server_name: str | None = None
     """The sender's name, if it has no database. A replacement's address may not be known yet."""
     session: Session | None = None
+    witness_names: tuple[str, ...] = ()
+    """Those of the sender's clean stop, if it is stopping."""
+    has_voted: bool = False
+    """The sender's running etcd member is a voter, and has reached a quorum."""
 
 
 class PeerReport(_PeerMessage):
@@ -108,6 +112,8 @@ class PeerReport(_PeerMessage):
     content_digest: ContentDigest | None = None
     session_tokens: SessionTokens = SessionTokens()
     """For the `session` of the request."""
+    revoked_tokens: frozenset[str] = frozenset()
+    """Those that this server, or a peer that it has reached, will never confirm."""
 
     @property
     def has_usable_disk(self) -> bool:
@@ -165,8 +171,11 @@ async def serve_report(
         with suppress(OSError, ConfigurationError):  # The next `fetch_reports` raises the latter.
             peers.learn_addresses(message.replaced_addresses)
         report = get_report()
-        if message.session:
-            report.session_tokens = token_issuer.issue_tokens(message.session)
+        if session := message.session:
+            report.session_tokens = token_issuer.issue_tokens(session, message.witness_names)
+            if message.has_voted:
+                peers.revoked_tokens.update(token_issuer.revoke_tokens(session.server_name))
+        report.revoked_tokens = frozenset(peers.revoked_tokens)
         return web.json_response(text=report.model_dump_json())
 
     server = web.Server(handle_request, access_log=None)
@@ -195,6 +204,10 @@ class Peers:
         self.deployment_id = read_deployment_id(config)
         self.unreachable_names: tuple[str, ...] = ()
         self.session: Session | None = None
+        """See `_PeerMessage`, also for `witness_names` and `has_voted`."""
+        self.witness_names: tuple[str, ...] = ()
+        self.has_voted: Callable[[], bool] = lambda: False
+        self.revoked_tokens: set[str] = set()
         self._config = config
         self._is_migrated = False
         self._empty_report_times: dict[str, float] = {}
@@ -373,6 +386,8 @@ class Peers:
             replaced_addresses=self.list_replaced_addresses(),
             empty_server_name=None if has_raft_log(self._config) else self._config.address.name,
             session=self.session,
+            witness_names=self.witness_names,
+            has_voted=self.has_voted(),
         )
         try:
             async with self._session.get(url, data=message.model_dump_json()) as reply:
@@ -382,4 +397,5 @@ class Peers:
         if self.is_foreign(report) or report.server_name != server.name:
             return None
         self.learn_addresses(report.replaced_addresses)
+        self.revoked_tokens |= report.revoked_tokens
         return report if reply.status == 200 else None

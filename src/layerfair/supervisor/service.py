@@ -96,7 +96,7 @@ class _Supervisor:
     ) -> None:
         self._config = config
         self._peers = peers
-        peers.session = create_session(config.address.name)
+        peers.session, peers.has_voted = create_session(config.address.name), self._has_voted
         self._condition = condition
         self._list_machines = list_machines
         self._disk = LocalDisk(config)
@@ -107,6 +107,10 @@ class _Supervisor:
         self._has_served_damage = False
         self._has_promotion_timed_out = False
         self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
+
+    def _has_voted(self) -> bool:
+        record, scrubber = self._disk.record, self._scrubber
+        return bool(record and record.is_voter and scrubber and scrubber.has_reached_quorum)
 
     def get_report(self) -> PeerReport:
         is_malformed = True if self._damage == CORRUPTION or self._disk.database_damage else None

@@ -255,10 +255,13 @@ def _describe_damage(disk: DiskState, reports: Collection[PeerReport]) -> str | 
 
 
 def _describe_absent_witnesses(disk: DiskState, reports: Collection[PeerReport]) -> str | None:
-    """Until one has answered, they would confirm a copy of this disk that lacks later writes."""
+    """While all tokens are valid, they would confirm a copy of this disk that lacks later writes."""
     stop, path = disk.record and disk.record.latest_stop, disk.witness_waiver_path
-    if not (stop and path) or any(report.server_name in stop.tokens for report in reports):
+    if not (stop and path):
         return None
+    for report in reports:
+        if report.server_name in stop.tokens or report.revoked_tokens & {*stop.tokens.values()}:
+            return None
     return (
         f"this server was stopped while its majority consisted of it and {', '.join(stop.tokens)}, "
         "which cannot be reached. Start one of those servers or, once none of their processes "
