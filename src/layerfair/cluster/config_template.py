@@ -55,6 +55,8 @@ def _render_settings(values: Mapping[str, Any]) -> str:
     for name, value in values.items():
         if name in _COMMENTS:
             assignment = f"# {name} = 8\n" if value is None else tomlkit.dumps({name: value})
+            if value is False:  # Releases before 0.5 refuse the name, and it is the default.
+                assignment = f"# {name} = true\n"
             blocks.append(f"# {_COMMENTS[name]}\n{assignment}")
     return "\n".join(blocks)
 

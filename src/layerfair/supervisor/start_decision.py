@@ -255,7 +255,7 @@ def _describe_damage(disk: DiskState, reports: Collection[PeerReport]) -> str | 
 
 
 def _describe_absent_witnesses(disk: DiskState, reports: Collection[PeerReport]) -> str | None:
-    """While all tokens are valid, they would confirm a copy of this disk that lacks later writes."""
+    """While all tokens are valid, they would confirm a copy that lacks the later writes."""
     stop, path = disk.record and disk.record.latest_stop, disk.witness_waiver_path
     if not (stop and path):
         return None
