@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
+from layerfair._support.timeouts import extend_timeout
 from layerfair.compute.driver import StageError
 from layerfair.rpc.backoff import Backoff
 from layerfair.rpc.reports import Link
@@ -22,13 +23,18 @@ class AttemptHistory:
     """
 
     server_index: int
-    hang_timeout: float = HANG_SECONDS
+    hang_seconds: float = HANG_SECONDS
     timeout_factor: int = 1
     """Doubles with each stage of a round that times out, so that a slow one can finish."""
     _first_failure_at: float | None = None
     _suspect_links: set[Link] = field(default_factory=set)
     _failed_links: set[Link] = field(default_factory=set)
     _backoffs: dict[Link, Backoff] = field(default_factory=lambda: defaultdict(Backoff))
+
+    @property
+    def hang_timeout(self) -> float:
+        """It must outlast a step's requests to the metadata store, whose timeouts grow too."""
+        return extend_timeout(self.hang_seconds)
 
     def list_failed_links(self, now: float) -> tuple[Link, ...]:
         active_links = {link for link, backoff in self._backoffs.items() if backoff.is_active(now)}
@@ -46,13 +52,13 @@ class AttemptHistory:
             self._failed_links |= self._suspect_links if is_repeated else error.timed_out_links
         if self._first_failure_at is None:
             self._first_failure_at = now
-        elif now - self._first_failure_at >= NO_PROGRESS_SECONDS:
+        elif now - self._first_failure_at >= extend_timeout(NO_PROGRESS_SECONDS):
             self._failed_links.add((self.server_index, self.server_index))
 
     def record_hang(self) -> None:
         """Resign. The timeout doubles, so that a step that is merely slow can finish."""
         self._failed_links.add((self.server_index, self.server_index))
-        self.hang_timeout *= 2
+        self.hang_seconds *= 2
 
     def end_series(self, now: float, successful_indexes: Collection[int] = ()) -> None:
         """Start the backoffs, after an attempt on `successful_indexes` or at the end of a term."""

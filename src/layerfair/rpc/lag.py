@@ -161,6 +161,11 @@ def get_starvation_factor(cpu: ProbeRange) -> float:
     return min(max(1, cpu.shortest / _UNSCALED_CPU_SECONDS), _MAX_TIMEOUT_FACTOR)
 
 
+def is_starved(cpu: ProbeRange) -> bool:
+    """Return whether most servers lack so much CPU time that slow reads show nothing else."""
+    return get_starvation_factor(cpu) >= _RECOVERED_RATIO
+
+
 def get_congestion_factor(link: ProbeRange) -> float:
     """Return by how much to extend the timeouts of small requests while links carry traffic."""
     return min(max(1, link.longest / _UNSCALED_LINK_SECONDS), _MAX_TIMEOUT_FACTOR)

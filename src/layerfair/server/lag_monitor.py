@@ -16,6 +16,7 @@ from layerfair.rpc.lag import (
     Traffic,
     classify_traffic,
     get_congestion_factor,
+    is_starved,
     judge_probe,
 )
 from layerfair.rpc.timing import FAILURE_SECONDS, SETTLING_SECONDS
@@ -73,6 +74,8 @@ class LagMonitor:
             probe_ranges=report.probe_ranges
             | {resource: lag.get_range(resource) for resource, lag in self._lags.items()},
             slow_resources=tuple(resource for resource, lag in self._lags.items() if lag.is_slow),
+            is_metadata_slow=report.is_metadata_slow
+            and not is_starved(self.table.get_reference("cpu")),
             is_cpu_undecided=is_undecided,
             traffic=self._measure_traffic(),
         )
