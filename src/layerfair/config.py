@@ -136,6 +136,10 @@ class ServerAddress(Settings):
     """How often the machine was replaced. The address with the highest generation is current."""
     revoked_serials: tuple[Annotated[str, Field(pattern=SERIAL_PATTERN)], ...] = ()
     """Hexadecimal serial numbers of the certificates of all earlier generations."""
+    site: str | None = Field(
+        default=None, pattern=r"^[\w][\w.-]{0,62}$", exclude_if=lambda site: site is None
+    )
+    """The data center or zone. Its servers are assumed to be able to fail together."""
     api_port: Port
     peer_port: Port
     control_port: Port

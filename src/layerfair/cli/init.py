@@ -8,6 +8,7 @@ import typer
 
 from layerfair._support.quorum import get_minority_count
 from layerfair.cli import provisioning_options as options
+from layerfair.cli.sites import list_site_warnings
 
 
 def initialize_deployment(
@@ -80,6 +81,8 @@ def initialize_deployment(
         typer.echo(
             f"Note: {server_count} servers tolerate no more failures than {server_count - 1}."
         )
+    for warning in list_site_warnings([(server.site, True) for server in plan.servers]):
+        typer.echo(warning)
     if rounds.min_updates > len(plan.member_ids):
         typer.echo(
             f"Note: no round closes until there are min_updates = {rounds.min_updates} members."

@@ -17,9 +17,9 @@ Servers = Annotated[
     typer.Option(
         "--server",
         "--servers",
-        metavar="HOST[:PORT]",
-        help="A server's DNS name or IP address, and the first of its six ports (7400). "
-        "Repeatable, or separated by commas.",
+        metavar="HOST[:PORT][@SITE]",
+        help="A server's DNS name or IP address, the first of its six ports (7400), and its "
+        "data center. Repeatable, or separated by commas.",
     ),
 ]
 Members = Annotated[

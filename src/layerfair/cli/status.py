@@ -10,6 +10,7 @@ from layerfair._support.text import format_count, format_ranges
 from layerfair.cli.output import format_size, print_json, print_table
 from layerfair.cli.release_status import format_release_status
 from layerfair.cli.session_options import AsJson, KitDirectory, Timeout, connect
+from layerfair.cli.sites import list_site_warnings
 from layerfair.protocol.stand_in_coverage import describe_coverage
 
 if TYPE_CHECKING:
@@ -61,6 +62,7 @@ def show_status(
     problem_lines = [
         f"{server.name}: {problem.detail}." for server in servers for problem in server.problems
     ]
+    problem_lines += list_site_warnings([(s.site, s.state != "down") for s in servers])
     if status.refused_member_count:
         problem_lines.append(
             f"The latest upload of {format_count(status.refused_member_count, 'member')} was "
@@ -85,7 +87,8 @@ def show_status(
 
 def _describe_server(server: "ServerStatus", coordinator_name: str | None) -> list[object]:
     role = ", coordinator" if server.name == coordinator_name else ""
-    row: list[object] = [server.name, server.state + role, server.url]
+    name = f"{server.name} ({server.site})" if server.site else server.name
+    row: list[object] = [name, server.state + role, server.url]
     if server.free_disk_bytes is None:
         return row
     if server.state in ("down", "unknown"):  # Its last heartbeat's values are out of date.

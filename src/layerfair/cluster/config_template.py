@@ -64,7 +64,7 @@ def _render_settings(values: Mapping[str, Any]) -> str:
 def _describe_address(address: ServerAddress) -> dict[str, Any]:
     """Return the shortest `[[servers]]` entry that loads as `address`."""
     required = address.model_dump(include={"name", "host", "base_port"})
-    defaults = ServerAddress.model_validate(required).model_dump()
+    defaults = dict(ServerAddress.model_validate(required))
     return required | {name: value for name, value in address if value != defaults[name]}
 
 

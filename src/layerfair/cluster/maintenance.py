@@ -88,7 +88,7 @@ def _render_replacement(
     """Edit the values that have changed, keeping the operator's other settings and comments."""
     path = config.directory / CONFIG_FILE_NAME
     document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
-    names = {"host", "base_port", "generation", "revoked_serials"}
+    names = {"host", "base_port", "generation", "revoked_serials", "site"}
     for index, address in enumerate(addresses):
         if address != config.configured_servers[index]:
             document["servers"][index].update(address.model_dump(mode="json", include=names))
@@ -224,7 +224,8 @@ def _replace_machine(
     known = _list_known_addresses(configs)
     generation = max(item.generation for item in (address, *known) if item.name == server_name) + 1
     if host is not None:
-        address = parse_address(server_name, host, default_port=address.base_port)
+        site, address = address.site, parse_address(server_name, host, address.base_port)
+        address = address.model_copy(update={"site": address.site or site})
     if status and len(status.servers) == 1 and status.servers[0].url != address.url:
         raise ConfigurationError(
             f"the only server still runs at {status.servers[0].url}, and has no peer that could "

@@ -138,11 +138,14 @@ class DeploymentPlan:
 
 
 def parse_address(name: str, text: str, default_port: int = DEFAULT_BASE_PORT) -> ServerAddress:
-    """Parse HOST, HOST:BASE_PORT or [IPV6]:BASE_PORT."""
-    host, _, port = text.strip().rpartition(":")
+    """Parse HOST, HOST:BASE_PORT or [IPV6]:BASE_PORT, each optionally followed by @SITE."""
+    endpoint, separator, site = text.strip().partition("@")
+    host, _, port = endpoint.rpartition(":")
     if not (port.isdecimal() and host and (":" not in host or host.endswith("]"))):
-        host, port = text.strip(), str(default_port)
+        host, port = endpoint, str(default_port)
     values = {"name": name, "host": host.strip("[]"), "base_port": int(port)}
+    if separator:
+        values["site"] = site
     return parse_settings(ServerAddress, values, f"server {text!r}")
 
 

@@ -49,6 +49,8 @@ class ServerStatus(_Document):
 
     name: str
     url: str
+    site: str | None = None
+    """Its data center or zone, if its configuration names one."""
     generation: int = 0
     """How often the server had been replaced when the machine in this `state` was set up."""
     state: ServerState

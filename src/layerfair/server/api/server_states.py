@@ -54,6 +54,7 @@ def list_server_statuses(
             ServerStatus(
                 name=address.name,
                 url=address.url,
+                site=address.site,
                 generation=health.generation if is_up else address.generation,
                 state=state,
                 problems=problems,
