@@ -4,7 +4,7 @@ Labels are a learnable function of the features in every phase, and the features
 group, so one model can serve all groups at any time.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import numpy as np
@@ -33,8 +33,17 @@ class SyntheticRows:
     training_row_count: int = 500
     validation_row_count: int = 64
     test_row_count: int = 500
+    # The deviation of each member's own feature means. That of the groups' means is 1.
+    member_deviation: float = 0.0
+    # If set, the features are mixtures of this many independent ones, like neighbouring pixels.
+    rank: int | None = None
 
     def generate_dataset(self, generator, phase_count):
+        if self.rank:
+            source = replace(self, feature_count=self.rank, rank=None)
+            return mix_features(
+                source.generate_dataset(generator, phase_count), self.feature_count, generator
+            )
         teacher_count = phase_count // DRIFT_PHASE_COUNT + 2
         shape = (len(self.group_sizes), teacher_count)
         inner = generator.normal(size=(*shape, self.feature_count, TEACHER_WIDTH))
@@ -50,6 +59,9 @@ class SyntheticRows:
                 counts[:LARGE_MEMBER_COUNT] *= round(1.5 * other_count / LARGE_MEMBER_COUNT)
             counts += self.validation_row_count + self.test_row_count
             latent = generator.normal(size=(counts.sum(), self.feature_count))
+            if self.member_deviation:
+                offsets = generator.normal(0, self.member_deviation, (size, self.feature_count))
+                latent += np.repeat(offsets, counts, axis=0)
             shared, own = (
                 np.tanh(1.5 * self.feature_count**-0.5 * latent @ inner[index]) @ outer[index]
                 for index in (0, group)
@@ -117,6 +129,45 @@ class TableRows:
             labels = table.labels.numpy()[rows] + (compute_quantiles(projections[rows]) < shares)
             members += split_rows(features[rows], labels % self.class_count, size)
         return build_dataset(self, members)
+
+
+@dataclass(frozen=True)
+class TokenRows:
+    """One-hot sequences from each group's own Markov chain, which independent columns destroy.
+
+    A label says whether the sum of the group's scores of the tokens is above its median.
+    """
+
+    change: Change = "none"
+    group_sizes: tuple[int, ...] = (28, 4, 4, 4)
+    length: int = 8
+    vocabulary_size: int = 12
+    feature_count: int = 8 * 12
+    class_count: int = 2
+    row_count: int = 1064
+    validation_row_count: int = 64
+    test_row_count: int = 500
+
+    def generate_dataset(self, generator, phase_count):
+        members, shared_scores = [], generator.normal(size=self.vocabulary_size)
+        for size in self.group_sizes:
+            concentrations = np.full(self.vocabulary_size, 0.2)
+            cumulative = generator.dirichlet(concentrations, self.vocabulary_size).cumsum(axis=1)
+            tokens = [generator.integers(self.vocabulary_size, size=size * self.row_count)]
+            for draws in generator.random((self.length - 1, len(tokens[0]), 1)):
+                tokens.append((cumulative[tokens[-1], :-1] < draws).sum(axis=1))
+            features = np.eye(self.vocabulary_size)[np.transpose(tokens)]
+            scores = features.sum(1) @ (shared_scores + generator.normal(size=len(shared_scores)))
+            labels = np.tile(scores > np.median(scores), (phase_count, 1))
+            members += split_rows(features.reshape(len(scores), -1), labels, size)
+        return build_dataset(self, members)
+
+
+def mix_features(dataset, feature_count, generator):
+    rank = dataset.train_features.shape[1]
+    mixing = generator.normal(0, feature_count**-0.5, (rank, feature_count)).astype(np.float32)
+    names = ("train_features", "validation_features", "test_features")
+    return replace(dataset, **{name: getattr(dataset, name) @ mixing for name in names})
 
 
 def compute_quantiles(values):

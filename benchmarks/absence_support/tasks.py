@@ -2,8 +2,9 @@
 
 from dataclasses import dataclass, replace
 
-from absence_support.data import SyntheticRows, TableRows
+from absence_support.data import SyntheticRows, TableRows, TokenRows
 from layerfair.simulation.attendance import Attendance, Outage
+from layerfair.simulation.datasets import DigitsData
 from layerfair.simulation.federation import ScenarioFederation
 from layerfair.simulation.scenarios import Scenario
 
@@ -36,6 +37,7 @@ class AbsenceFederation(ScenarioFederation):
 def create_task(data, absent_round_count, departure_round=155, **options):
     """Return a task whose labels change during the absence. `options` are `Scenario` fields."""
     return_round = departure_round + absent_round_count
+    has_shifts = getattr(data, "change", "none") != "none"
     shift_rounds = range(departure_round, return_round, PHASE_ROUND_COUNT)
     scenario = Scenario(
         "the last group is absent",
@@ -45,7 +47,7 @@ def create_task(data, absent_round_count, departure_round=155, **options):
         width=32,
         block_count=2,
         learning_rate=0.1,
-        shift_rounds=() if data.change == "none" else tuple(shift_rounds),
+        shift_rounds=tuple(shift_rounds) if has_shifts else (),
     )
     return AbsenceTask(replace(scenario, **options), departure_round, return_round)
 
@@ -76,6 +78,13 @@ TUNING_TASKS = {
     "outages-drift-430": create_task(
         replace(DRIFT, group_sizes=(16, 10, 10, 4)), 430, attendance=OUTAGES
     ),
+    "varied-drift-150": create_task(replace(DRIFT, member_deviation=0.6), 150),
+}
+# Rows with independent columns are a poor model of these inputs.
+DEPENDENT_COLUMN_TASKS = {
+    "images-150": create_task(DigitsData(10, exclusive_classes=(7, 8, 9)), 150),
+    "tokens-150": create_task(TokenRows(), 150),
+    "mixed-drift-150": create_task(replace(DRIFT, feature_count=64, rank=16), 150),
 }
 # Choose no design and no constant with the results of these tasks.
 HELD_OUT_TASKS = {
@@ -95,4 +104,4 @@ LARGE_MODEL_TASKS = {
     "wide-drift-430": create_task(DRIFT, 430, width=256),
     "deep-drift-430": create_task(DRIFT, 430, block_count=38, learning_rate=0.02),
 }
-TASKS = TUNING_TASKS | HELD_OUT_TASKS | LARGE_MODEL_TASKS
+TASKS = TUNING_TASKS | DEPENDENT_COLUMN_TASKS | HELD_OUT_TASKS | LARGE_MODEL_TASKS
