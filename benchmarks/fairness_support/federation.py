@@ -16,6 +16,7 @@ from layerfair.simulation.attacks import NO_ATTACK, Attack
 from layerfair.simulation.attendance import Attendance, Outage
 from layerfair.simulation.federation import evaluate_binary_predictions
 from layerfair.simulation.weights import flatten_weights, unflatten_weights
+from layerfair.tensors.reference_file import MAX_SOURCE_ROW_COUNT
 from layerfair.torch import record_update
 
 MIN_CLASS_ROW_COUNT = 4
@@ -150,6 +151,22 @@ class TorchFederation:
         predictions = logits[:, 0] > 0 if logits.shape[1] == 1 else logits.argmax(1)
         scores = [float(part.mean()) for part in (predictions == labels).float().split(sizes)]
         return losses, np.array(scores)
+
+    def sample_inputs(self, member_index):
+        rows = self._rows[member_index]["training"][:MAX_SOURCE_ROW_COUNT]
+        return {"features": self._table.features[rows].numpy()}
+
+    def run_forward(self, weights, inputs):
+        self._load_weights(weights)
+        logits = self._model.eval()(torch.from_numpy(inputs["features"]))
+
+        def run_backward(logit_gradient):
+            self._model.zero_grad()
+            logits.backward(torch.from_numpy(logit_gradient))
+            parameters = self._model.named_parameters()
+            return {name: p.grad.numpy() for name, p in parameters if p.grad is not None}
+
+        return logits.detach().numpy(), run_backward
 
     def generate_pooled_versions(self, step_size=1.0):
         """Yield a moving average of AdamW's iterates on all members' rows, absent ones' included.

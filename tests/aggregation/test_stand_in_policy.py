@@ -55,16 +55,18 @@ def test_stand_in_conflicts_with_no_live_update_and_stays_within_the_history_sha
     assert share <= 0.4
     report = record.outcome.stand_in
     assert report.member_count == absent_count
-    assert report.step_share == pytest.approx(share, abs=1e-4)
+    assert record.outcome.layers[0].history_share == pytest.approx(share, abs=1e-4)
+    # In `min-norm`, a constraint that the live updates satisfy has no part in the step.
+    assert (
+        share / 2 * (alignment < 1) <= report.step_share <= record.outcome.layers[0].history_share
+    )
 
 
-def test_step_follows_the_stand_in_instead_of_the_stored_updates():
+def test_step_follows_the_stand_in():
     runner, member_ids, live = create_runner()
     record = run_copy(runner, live, member_ids, draw_row())
     plain = runner.run_round(live)
     assert compute_cosines([draw_row()], record.direction - plain.direction)[0] > 0.5
-    coefficients = dict(zip(record.plan.rows, record.solutions[0].coefficients, strict=True))
-    assert [coefficients[Row("stored", member_id)] for member_id in member_ids] == [0, 0, 0]
     assert plain.outcome.stand_in is None
 
 
@@ -76,6 +78,17 @@ def test_influence_stops_growing_with_the_norm_of_the_stand_in():
     np.testing.assert_allclose(extreme.direction, long.direction, atol=1e-4)
     assert short.outcome.stand_in.step_share < long.outcome.stand_in.step_share < 0.3
     assert extreme.outcome.state.norms.update_norms == short.outcome.state.norms.update_norms
+
+
+def test_false_loss_gains_a_member_with_a_small_last_update_no_weight_in_the_stand_in():
+    runner, member_ids, live = create_runner(absent_count=1)
+    runner.stored_rows["1000"] = runner.stored_rows["1000"] * 1e-3
+    loss = replace(runner.state.losses["1000"], latest=100.0, smoothed=100.0, first=100.0)
+    runner.state = replace(runner.state, losses=runner.state.losses | {"1000": loss})
+    record = run_copy(runner, live, member_ids, 1e6 * draw_row())
+    index = record.plan.rows.index(Row("stand_in"))
+    assert record.assessment.loss_ratios[index - 1] == 5
+    assert record.assessment.priorities[index] <= 1
 
 
 def test_stand_in_fades_with_the_absence_and_expires_after_more_than_nine_days():

@@ -10,7 +10,7 @@ from support.cluster import wait_until
 from support.raw_api import RawApi
 
 from layerfair import Client, Evaluation
-from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
+from layerfair.aggregation import AggregationSettings
 from layerfair.client import Transport
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
@@ -23,7 +23,7 @@ nn = torch.nn
 PRESENT_IDS = ["city-1", "city-2", "city-3"]
 ABSENT_IDS = ["rural-1", "rural-2"]
 # The members that attend only round 1 are overdue on this version.
-OVERDUE_VERSION = RECENT_ROUND_COUNT
+OVERDUE_VERSION = int(AggregationSettings().staleness_half_life) + 1
 EVALUATION = Evaluation(0.5, 0.8, 100)
 
 

@@ -7,7 +7,7 @@ from scipy.optimize import approx_fprime
 from layerfair.protocol.stand_in import StandInRequest
 from layerfair.tensors.reference_file import build_reference
 from layerfair.tensors.stand_in import compute_divergence, compute_stand_in
-from layerfair.tensors.stand_in_selection import select_references
+from layerfair.tensors.stand_in_selection import select_members
 
 FEATURE_COUNT = 12
 TEACHER = np.linspace(-1, 1, FEATURE_COUNT)
@@ -15,9 +15,9 @@ STUDENT = TEACHER + 0.5 * np.cos(np.arange(FEATURE_COUNT))
 PRESENT_IDS = tuple(f"present-{index}" for index in range(6))
 
 
-def create_reference(seed, mean=0.0, release_number=1):
-    rows = {"x": np.random.default_rng(seed).normal(mean, 1, (500, FEATURE_COUNT))}
-    return build_reference(rows, lambda x: x["x"] @ TEACHER, "values", release_number, seed)
+def create_reference(seed, mean=0.0, row_count=500):
+    rows = {"x": np.random.default_rng(seed).normal(mean, 1, (row_count, FEATURE_COUNT))}
+    return build_reference(rows, lambda x: x["x"] @ TEACHER, "values", 1, seed)
 
 
 def create_references(absent_count=3):
@@ -53,7 +53,8 @@ def test_update_reduces_the_error_on_the_inputs_of_the_absent_members():
     stand_in = compute_update(create_references())
     rows = np.random.default_rng(1).normal(1, 1, (1000, FEATURE_COUNT))
     before, after = (
-        np.mean((rows @ (STUDENT + step - TEACHER)) ** 2) for step in (0, stand_in.delta["weight"])
+        np.mean((rows @ (STUDENT + step - TEACHER)) ** 2)
+        for step in (0, stand_in.delta["weight"] / 2)
     )
     descent, delta = rows.T @ rows @ (TEACHER - STUDENT), stand_in.delta["weight"]
     assert after < before
@@ -74,7 +75,7 @@ def test_influence_stops_growing_with_the_outputs_of_one_member(absent_count):
         altered = references | {"absent-0": replace(references["absent-0"], outputs=outputs)}
         deltas.append(compute_update(altered).delta["weight"])
     np.testing.assert_allclose(deltas[0], deltas[1], atol=1e-4)
-    assert np.linalg.norm(deltas[0]) < 2 * np.linalg.norm(honest)
+    assert np.linalg.norm(deltas[0]) < 4 * np.linalg.norm(honest)
     assert deltas[0] @ honest > 0
 
 
@@ -104,9 +105,30 @@ def test_members_whose_rows_fail_are_left_out():
 
 def test_only_members_without_a_similar_present_member_are_selected():
     references = create_references(2) | {"like-present": create_reference(20)}
-    references["absent-1"] = create_reference(11, 1.0, release_number=2)
-    selected = select_references(create_request(references), references)
-    assert selected == dict.fromkeys(["absent-0", "absent-1"], references["absent-1"])
+    assert select_members(create_request(references), references) == ["absent-0", "absent-1"]
+
+
+def test_member_that_differs_only_by_its_sampling_error_is_not_selected():
+    references = create_references(0) | {"small": create_reference(20, row_count=64)}
+    assert select_members(create_request(references), references) == []
+
+
+def test_group_is_selected_although_all_members_differ():
+    offsets = np.random.default_rng(0).normal(0, 0.6, (10, FEATURE_COUNT))
+    offsets[len(PRESENT_IDS) :] += 1.2
+    member_ids = [*PRESENT_IDS, "a", "b", "c", "d"]
+    references = {key: create_reference(i, offsets[i]) for i, key in enumerate(member_ids)}
+    assert select_members(create_request(references), references) == ["a", "b", "c", "d"]
+
+
+def test_release_number_gains_a_member_no_influence():
+    references = create_references()
+    forged = replace(references["absent-0"], outputs=-references["absent-0"].outputs)
+    old, new = (
+        compute_update(references | {"absent-0": replace(forged, release_number=number)})
+        for number in (1, 10**6)
+    )
+    np.testing.assert_array_equal(old.delta["weight"], new.delta["weight"])
 
 
 @pytest.mark.parametrize("value", [1e30, np.inf, np.nan])
@@ -114,12 +136,11 @@ def test_extreme_quantiles_of_a_present_member_do_not_change_the_selection(value
     references = create_references(2) | {"like-present": create_reference(20)}
     quantiles = {"x": np.full((16, FEATURE_COUNT), value)}
     references["present-0"] = replace(references["present-0"], quantiles=quantiles)
-    selected = select_references(create_request(references), references)
-    assert selected.keys() == {"absent-0", "absent-1"}
+    assert select_members(create_request(references), references) == ["absent-0", "absent-1"]
 
 
 def test_column_that_is_constant_for_the_present_members_identifies_the_others():
     references = create_references(0) | {"absent": create_reference(20)}
     for member_id, reference in references.items():
         reference.quantiles["x"][:, 0] = member_id == "absent"
-    assert select_references(create_request(references), references).keys() == {"absent"}
+    assert select_members(create_request(references), references) == ["absent"]

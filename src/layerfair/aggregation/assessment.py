@@ -1,7 +1,6 @@
 """The decisions of a round that depend on the whole model: outliers, weights and alignment."""
 
 from collections.abc import Sequence
-from dataclasses import replace
 
 import numpy as np
 
@@ -30,11 +29,7 @@ from layerfair.aggregation.policies.priorities import (
     compute_priorities,
     limit_influences,
 )
-from layerfair.aggregation.policies.stand_in import (
-    clip_stand_in_norm,
-    compute_stand_in_weights,
-    move_to_stand_in,
-)
+from layerfair.aggregation.policies.stand_in import weight_stand_in
 from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER, compute_outlier_limit
 from layerfair.aggregation.records import Assessment, FloatArray, LayerShape, RoundPlan
 from layerfair.aggregation.row_summary import RowSummary, summarize_rows
@@ -68,16 +63,8 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
     outlier_ids = tuple(plan.updates[index].member_id for index in np.flatnonzero(is_outlier))
     untrusted_ids = _select_diverging_members(plan, rows).union(outlier_ids)
     norms = clip_row_norms(plan, rows.norms, update_norms, untrusted_ids)
-    absent_history = record_progress(plan, rows, norms)
     peak_norm = get_peak_norm(state)
     plain_influences = np.minimum(rows.norms, MAX_WEIGHTED_NORM_RATIO * peak_norm)
-    # Each replaced member is weighted as if the stand-in were its own stored update.
-    stand_in_weights = compute_stand_in_weights(plan)
-    is_replaced = stand_in_weights > 0
-    stand_in_norm = clip_stand_in_norm(rows, is_live, norms)
-    norms[is_replaced | rows.is_stand_in] = plain_influences[is_replaced] = stand_in_norm
-    rows = replace(rows, ages=np.where(is_replaced, rows.ages @ rows.is_stand_in, rows.ages))
-    decay_weights = np.where(is_replaced, stand_in_weights, decay_weights)
     # More weight cannot help a member whose loss rises along its own updates.
     for index, row in enumerate(plan.rows):
         if (suspect := state.suspects.get(row.member_id or "")) and suspect.harmed_round_count:
@@ -85,13 +72,17 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
             # Without its priority, the evidence that names an outlier would accumulate slowly.
             if suspect.harmed_round_count >= RECENT_ROUND_COUNT and not suspect.rise_score:
                 loss_ratios[index] = min(1.0, loss_ratios[index])
-    priorities = compute_priorities(settings, loss_ratios, norms, plain_influences)
-    coverage = compute_coverage(rows, is_live, priorities, decay_weights)
-    priorities *= compute_staleness_weights(plan, rows, is_live, absent_history, stand_in_weights)
+    member_priorities = compute_priorities(settings, loss_ratios, norms, plain_influences)
+    coverage = compute_coverage(rows, is_live, member_priorities, decay_weights)
+    absent_history = record_progress(plan, rows, norms)
+    priorities = member_priorities * compute_staleness_weights(plan, rows, is_live, absent_history)
     if max(len(state.losses), len(update_norms)) >= MEMBERS_PER_OUTLIER:
         # Absent members' old losses can have set the first limit, and their weights have faded.
         count = compute_outlier_limit(int(is_live.sum()))
         priorities = limit_influences(priorities, norms, plain_influences, count)
+    norms[rows.is_stand_in], priorities[rows.is_stand_in], decay_weights[rows.is_stand_in] = (
+        weight_stand_in(plan, rows, is_live, norms, member_priorities, priorities)
+    )
 
     mean = norms * priorities * is_live / priorities[is_live].sum()
     # A member that joins a converged model needs steps as long as the others' once were.
@@ -105,8 +96,8 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
     norms[rows.is_direction] = min(direction_norm, mean_length)
     return Assessment(
         loss_ratios=tuple(np.minimum(loss_ratios, np.sqrt(settings.max_priority_ratio)).tolist()),
-        priorities=tuple(move_to_stand_in(rows, is_replaced, priorities).tolist()),
-        decay_weights=tuple(move_to_stand_in(rows, is_replaced, decay_weights).tolist()),
+        priorities=tuple(priorities.tolist()),
+        decay_weights=tuple(decay_weights.tolist()),
         norm_scales=tuple((norms * invert_norms(rows.norms)).tolist()),
         norm_headroom=compute_norm_headroom(plan, update_norms),
         outlier_member_ids=outlier_ids,

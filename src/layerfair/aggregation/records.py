@@ -328,7 +328,7 @@ class RoundPlan:
     restore_reason: str | None = None
     # If set, the round republishes this release instead. `base_version` is the release's version.
     restored_release: int | None = None
-    # The members whose stored rows the stand-in replaces. Those rows stay in `rows`.
+    # The stand-in in `rows`, with those of its members that are still overdue.
     stand_in: StandInSummary | None = None
 
 

@@ -20,7 +20,7 @@ from layerfair.tensors.reference_file import (
     Reference,
     hash_counters,
 )
-from layerfair.tensors.stand_in_selection import select_references
+from layerfair.tensors.stand_in_selection import select_members
 
 # By tensor name. A tensor that is left out has a gradient of zero.
 Gradients = dict[str, NDArray[np.float32]]
@@ -29,7 +29,7 @@ Backward = Callable[[NDArray[np.float32]], Mapping[str, NDArray[Any]]]
 # Runs the model in evaluation mode. Each `Backward` is called at most once.
 Forward = Callable[[Inputs], tuple[NDArray[Any], Backward]]
 
-# Bound on a member's gradient norm and divergence, relative to the median member's.
+# Bound on a member's gradient norm and on its own step's length, relative to the median member's.
 _MAX_MEDIAN_RATIO = 2.0
 
 
@@ -52,11 +52,10 @@ def compute_stand_in(
 
     `references` includes those of the present members. Memory holds two gradients at a time.
     """
-    selected = select_references(request, references)
     measurements, failures = {}, {}
-    for member_id, reference in selected.items():
+    for member_id in select_members(request, references):
         try:
-            divergence, gradients = _differentiate(reference, request.version, forward)
+            divergence, gradients = _differentiate(references[member_id], request.version, forward)
             if not math.isfinite(divergence + (norm := _compute_norm(gradients))):
                 raise ValueError(f"the divergence is {divergence} and its gradient's norm {norm}")
             measurements[member_id] = divergence, norm
@@ -71,13 +70,15 @@ def compute_stand_in(
     weights *= _compute_clip_factors(norms) / weights.sum()
     delta: Gradients = {}
     for member_id, weight in zip(measurements, weights.tolist(), strict=True):
-        _, gradients = _differentiate(selected[member_id], request.version, forward)
+        _, gradients = _differentiate(references[member_id], request.version, forward)
         for name, gradient in gradients.items():
             delta[name] = delta.get(name, 0) + np.float32(weight) * gradient
-    divergence = float(weights @ (divergences * _compute_clip_factors(divergences)))
-    # Polyak's step needs no learning rate. The aggregator limits it by the live updates' norms.
+    lengths = np.divide(divergences, norms, out=np.zeros_like(norms), where=norms > 0)
+    divergence = float(weights @ (divergences * _compute_clip_factors(lengths)))
+    # Polyak's step needs no learning rate. It is doubled because the row has only a small weight in
+    # the aggregator's mean, which also limits it by the live updates' norms.
     if norm := _compute_norm(delta):
-        length = min(divergence / norm, MAX_DELTA_MAGNITUDE / 2)
+        length = min(2 * divergence / norm, MAX_DELTA_MAGNITUDE / 2)
         delta = {
             name: (values.astype(np.float64) * (-length / norm)).astype(np.float32)
             for name, values in delta.items()

@@ -45,11 +45,7 @@ def record_progress(
 
 
 def compute_staleness_weights(
-    plan: RoundPlan,
-    rows: RowSummary,
-    is_live: BoolArray,
-    history: Mapping[str, StoredUpdate],
-    stand_in_weights: FloatArray,
+    plan: RoundPlan, rows: RowSummary, is_live: BoolArray, history: Mapping[str, StoredUpdate]
 ) -> FloatArray:
     """Return the factors on the rows' priorities in the mean. The freshest live update has 1.
 
@@ -59,7 +55,7 @@ def compute_staleness_weights(
     ages = np.maximum(rows.ages - rows.ages[is_live].min(), 0)
     progress = np.zeros(len(plan.rows))
     progress[rows.is_absent] = [stored.progress for stored in history.values()]
-    remaining_shares = np.where(stand_in_weights > 0, stand_in_weights, np.clip(1 - progress, 0, 1))
+    remaining_shares = np.clip(1 - progress, 0, 1)
     return np.asarray(remaining_shares * 0.5 ** (ages / plan.settings.staleness_half_life))
 
 

@@ -1,6 +1,6 @@
-"""Stand-in policy: one row that was computed on a recent version replaces overdue members' history.
+"""Stand-in policy: one row, computed on a recent version, represents overdue members.
 
-It takes those members' priorities and constraints, so history's bounds apply to it too.
+It counts as history, beside their stored updates, so history's bounds apply to it too.
 Measurements: journal/long-absence-designs.md.
 """
 
@@ -10,9 +10,9 @@ from dataclasses import replace
 import numpy as np
 
 from layerfair.aggregation.policies.history import compute_decay_weight
-from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.policies.norms import MAX_WEIGHTED_NORM_RATIO
-from layerfair.aggregation.ranks import get_lower_median
+from layerfair.aggregation.policies.priorities import limit_influences
+from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median
 from layerfair.aggregation.records import (
     AggregatorState,
     BoolArray,
@@ -26,13 +26,16 @@ from layerfair.protocol.stand_in import StandInReport, StandInRequest, StandInSu
 
 
 def request_stand_in(settings: AggregationSettings, state: AggregatorState) -> StandInRequest:
-    """Return the members that the next round's stand-in may represent."""
+    """Return the members that the next round's stand-in may represent.
+
+    A member is overdue once its stored update has lost half of its weight in the target.
+    """
     # A reference stays accurate for much longer than a stored update does.
     half_life = settings.max_history_age
     weights, present_ids = {}, []
     for member_id, stored in sorted(state.history.updates.items()):
         age = state.version - stored.base_version
-        if age < RECENT_ROUND_COUNT:
+        if age <= settings.staleness_half_life:
             present_ids.append(member_id)
         elif settings.strategy != "average" and compute_decay_weight(settings, age):
             weights[member_id] = 0.5 ** (age / half_life)
@@ -60,26 +63,39 @@ def admit_stand_in(
     return replace(summary, member_ids=member_ids) if member_ids else None
 
 
-def compute_stand_in_weights(plan: RoundPlan) -> FloatArray:
-    """Return a weight in (0, 1] for each stored row that the stand-in replaces, and 0 elsewhere."""
+def weight_stand_in(
+    plan: RoundPlan,
+    rows: RowSummary,
+    is_live: BoolArray,
+    clipped_norms: FloatArray,
+    member_priorities: FloatArray,
+    priorities: FloatArray,
+) -> tuple[float, float, float]:
+    """Return the stand-in's clipped norm, priority and decay weight.
+
+    Each of its members adds the part of its `member_priorities` that its stored update has lost to
+    staleness. `priorities` are the rows' final ones.
+    """
     if plan.stand_in is None:
-        return np.zeros(len(plan.rows))
+        return 0.0, 0.0, 0.0
     overdue_weights = request_stand_in(plan.settings, plan.state).overdue_weights
-    weights: dict[str | None, float] = {
-        member_id: overdue_weights[member_id] for member_id in plan.stand_in.member_ids
-    }
-    return np.array([weights.get(row.member_id, 0.0) for row in plan.rows])
-
-
-def clip_stand_in_norm(rows: RowSummary, is_live: BoolArray, clipped_norms: FloatArray) -> float:
-    """Return the stand-in's norm in the mean. A longer one can make units of the model inactive."""
-    limit = MAX_WEIGHTED_NORM_RATIO * get_lower_median(clipped_norms[is_live])
-    return min(float(clipped_norms @ rows.is_stand_in), limit)
-
-
-def move_to_stand_in(rows: RowSummary, is_replaced: BoolArray, weights: FloatArray) -> FloatArray:
-    """Return `weights` with the sum over the replaced rows in the stand-in's row."""
-    return np.where(rows.is_stand_in, weights @ is_replaced, weights * ~is_replaced)
+    row_indexes = {row.member_id: index for index, row in enumerate(plan.rows)}
+    indexes = [row_indexes[member_id] for member_id in plan.stand_in.member_ids]
+    weights = np.array([overdue_weights[member_id] for member_id in plan.stand_in.member_ids])
+    staleness = 0.5 ** (rows.ages / plan.settings.staleness_half_life)
+    shares = weights * (1 - staleness[indexes]) * (staleness @ rows.is_stand_in)
+    # A longer stand-in can overshoot until units of the model are inactive.
+    max_norm = MAX_WEIGHTED_NORM_RATIO * get_lower_median(clipped_norms[is_live])
+    norm = min(float(clipped_norms @ rows.is_stand_in), max_norm)
+    # A false loss gains a member as little here as with a live update of the same norm.
+    norms = np.append(np.full(len(indexes), norm), clipped_norms[is_live])
+    limited = limit_influences(
+        np.append(shares * member_priorities[indexes], priorities[is_live]),
+        norms,
+        norms,
+        compute_outlier_limit(int(is_live.sum())),
+    )
+    return norm, float(limited[: len(indexes)].sum()), float(weights.sum())
 
 
 def report_stand_in(plan: RoundPlan, solutions: Iterable[LayerSolution]) -> StandInReport | None:
