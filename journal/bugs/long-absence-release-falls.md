@@ -1,4 +1,4 @@
-# While groups stay away for days, the release's worst 10% fall (partly fixed)
+# While groups stay away for days, the release's worst 10% fall
 
 - **Found by:** the project's benchmark of releases.
 - **How it showed:** In `long-absence`, the largest fall was 18.4 points on seeds 3000-3004 of release 0.3.0. With policy 5 and
@@ -41,8 +41,7 @@
   old bound gave the runs' own averages. `multiclass` and `wrong-labels` were replayed only without any bound, and did not change.
   The cost in `deep` that [release-decision.md](../release-decision.md) reports for this bound, with an earlier margin, did not recur.
   Not run: real data sets, attacks, late members and `five-weeks`.
-- **Test:** `test_absence_of_worst_off_members_delays_a_small_gain_for_a_bounded_time`. The open part is
-  `test_release_keeps_the_worst_decile_while_groups_are_absent` in `tests/known_issues/test_open_policy_bugs.py`, an expected failure.
+- **Test:** `test_absence_of_worst_off_members_delays_a_small_gain_for_a_bounded_time`.
 
 ## A margin that keeps growing
 
@@ -74,6 +73,12 @@
   | `multiclass` | 5 | +0.3 ± 0.3 | 0.0 | 0.0 |
   | `drift-repeated`, `wabash-adamw` | 5, 3 | 0.0 | 0.0 | 0.0 |
 
-- **Still open:** On seed 9009, a group loses 16 points by its second missed candidate, when its absence is still an ordinary one.
+- **What the margin cannot fix:** On seed 9009, a group loses 16 points by its second missed candidate, when its absence is still an ordinary one.
   Other falls come with a gain of the present members that exceeds the margin, as when another group returns.
 - **Test:** `test_slow_progress_is_not_released_while_a_well_served_group_is_absent`.
+
+## A stand-in update
+
+- **Fix:** Training no longer forgets a group that has sent [references](../long-absence-designs.md). In the first 400 rounds of seed 9009,
+  the fall is 0.7 points instead of 16.1. Without references or a worker, only the margin protects the group.
+- **Test:** `test_release_keeps_the_worst_decile_while_groups_are_absent`.

@@ -9,10 +9,6 @@ from support.member_rounds import run_round
 from support.tiny_scenario import simulate_tiny_scenario
 
 from layerfair import FairAggregator
-from layerfair.simulation import (
-    build_federation,
-    run_simulation,
-)
 
 
 @mark_known_issue("losses under 5% of the median first loss are compared on a linear scale")
@@ -68,15 +64,6 @@ def test_accumulated_history_share_is_bounded_if_live_updates_alternate():
     distance = np.linalg.norm(directions[0] - directions[1])
     share = distance / (distance + np.linalg.norm(directions[1]))
     check_promise(share <= 0.4, f"history causes {share:.0%} of the step")
-
-
-@mark_known_issue("a comparison cannot measure absent members, and training forgets them")
-@pytest.mark.slow
-def test_release_keeps_the_worst_decile_while_groups_are_absent():
-    result = run_simulation(build_federation("long-absence", 9009), "fair", 400)
-    scores = np.array([point.worst_decile for point in result.release_checkpoints])
-    fall = (np.maximum.accumulate(scores) - scores).max()
-    check_promise(fall <= 0.04, f"the release's worst 10% fell by {100 * fall:.1f} points")
 
 
 @mark_known_issue("a dishonest member with a high loss looks like one that joined late")
