@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field, replace
 
+from layerfair._support.timeouts import extend_timeout
 from layerfair.rpc.backoff import Backoff
 from layerfair.rpc.reports import ServerHealth
 from layerfair.rpc.roles import Reports, Roles
@@ -33,7 +34,7 @@ class CoordinatorSuccession:
     def record_stored_term(self, term: int, is_own: bool, now: float) -> None:
         if self.stored_term is None or term > self.stored_term:
             self.stored_term = term
-            self._claim_deadline = now if is_own else now + FAILURE_SECONDS
+            self._claim_deadline = now if is_own else now + extend_timeout(FAILURE_SECONDS)
 
     def add_claim(
         self, own_index: int, reports: Reports, roles: Roles, own_term: int, now: float
@@ -43,7 +44,7 @@ class CoordinatorSuccession:
         peer_terms = [reports[index].claimed_term for index in reports if index != own_index]
         return replace(
             reports[own_index],
-            claimed_term=own_term if duration < SETTLING_SECONDS else 0,
+            claimed_term=own_term if duration < extend_timeout(SETTLING_SECONDS) else 0,
             observed_term=max(peer_terms, default=0),
             participant_indexes=roles.participant_indexes if own_term else (),
         )

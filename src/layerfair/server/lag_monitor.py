@@ -63,7 +63,9 @@ class LagMonitor:
     def complete_report(self, report: ServerHealth) -> ServerHealth:
         for resource, seconds in self.cpu_probe.pop_results().items():
             self.record_probe(resource, seconds)
-        is_undecided = self._lags["cpu"].is_undecided or self._lags["timer"].is_undecided
+        is_starving = is_starved(self.table.get_reference("cpu"))
+        # Frequent probes would take much of the CPU time that starved servers have.
+        is_undecided = not is_starving and any(self._lags[r].is_undecided for r in ("cpu", "timer"))
         # The peers' probes are the reference, so they must be as recent as a suspect's.
         self.cpu_probe.is_urgent = is_undecided or any(
             self.table.get_health(index).is_cpu_undecided for index in self.table.list_up()
@@ -74,8 +76,7 @@ class LagMonitor:
             probe_ranges=report.probe_ranges
             | {resource: lag.get_range(resource) for resource, lag in self._lags.items()},
             slow_resources=tuple(resource for resource, lag in self._lags.items() if lag.is_slow),
-            is_metadata_slow=report.is_metadata_slow
-            and not is_starved(self.table.get_reference("cpu")),
+            is_metadata_slow=report.is_metadata_slow and not is_starving,
             is_cpu_undecided=is_undecided,
             traffic=self._measure_traffic(),
         )

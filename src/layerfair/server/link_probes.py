@@ -247,11 +247,12 @@ class LinkProbes:
         """While links are being probed, measure how long this server's own processes take."""
         now, probe = time.monotonic(), self._loopback.bandwidth
         if any(now - other.started_at < STALE_SECONDS for other in self._probes):
-            transfer = await probe.measure_transfer(ProbeRequest.OUTGOING, BANDWIDTH_PROBE_SECONDS)
+            pause = self._peers.table.extend_for_starvation(BANDWIDTH_PROBE_SECONDS)
+            transfer = await probe.measure_transfer(ProbeRequest.OUTGOING, pause)
             self._is_responsive = (
                 not transfer.error and time.monotonic() - now < SLOW_REQUEST_SECONDS
             )
-            await asyncio.sleep(now + BANDWIDTH_PROBE_SECONDS - time.monotonic())
+            await asyncio.sleep(now + pause - time.monotonic())
         else:
             self._is_responsive = False
 
