@@ -44,14 +44,18 @@ class StandInStrategy(ClusterStrategy):
         task = self._federation.task
         if updates.round_number == (task.departure_round + task.return_round) // 2:
             self._kill_coordinator()
-        self._wait_until(lambda: not self._admin.get_status()["releases"]["is_candidate_due"])
-        for index in updates.member_indices:
+        status = self._wait_until(self._find_settled_status)
+        for index in updates.member_indices if status["releases"]["open_candidate"] else ():
             release = self.compare_candidate(index, updates.round_number)
             if release and self._release_numbers.get(index) != release.number:
                 self._send_reference(index, release)
         self._wait_until(lambda: self._admin.request_json("GET", TASK_PATH) is None)
-        coverage = self._admin.get_status()["stand_in_coverage"]
+        coverage = status["stand_in_coverage"]
         self.represented_round_count += bool(coverage and coverage["represented_member_count"])
+
+    def _find_settled_status(self):
+        status = self._admin.get_status()
+        return None if status["releases"]["is_candidate_due"] else status
 
     def _kill_coordinator(self):
         name = self._admin.get_status()["coordinator"]
@@ -67,12 +71,13 @@ class StandInStrategy(ClusterStrategy):
         self._clients[index].submit_reference(release, rows, compute_outputs)
         self._release_numbers[index] = release.number
 
-    def _wait_until(self, is_met):
+    def _wait_until(self, get_result):
         deadline = time.monotonic() + TIMEOUT_SECONDS
-        while not is_met():
+        while not (result := get_result()):
             if time.monotonic() > deadline:
                 raise TimeoutError(f"no progress; the status is {self._admin.get_status()}")
             time.sleep(0.03)
+        return result
 
 
 def run_task(task, seed, server_count=3):

@@ -3,13 +3,13 @@
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
 
 from layerfair import Evaluation
-from layerfair.client import Client, Transport
+from layerfair.client import Client, EvaluationWindowClosedError, Transport
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 from layerfair.simulation.runner import measure_checkpoint
@@ -50,8 +50,8 @@ class ClusterStrategy:
         model, template = self._model, self._federation.initial_weights
         tensor_slices = get_tensor_slices(template).items()
         self.prepare_round(updates)
-        patch = {"min_updates": len(updates.member_indices)}
-        self._admin.request_json("PATCH", "/v1/admin/settings", body=patch, timeout=TIMEOUT_SECONDS)
+        # While it is paused, the regression guard cannot close the round before every update.
+        self._change_settings(min_updates=len(updates.member_indices), paused=True)
 
         def submit_result(index, loss, accuracy, delta=None):
             evaluation = self._build_evaluation(index, loss, accuracy)
@@ -70,12 +70,16 @@ class ClusterStrategy:
                 list(executor.map(submit_result, departed, *figures))
             columns = updates.member_indices, updates.losses, updates.accuracies, updates.deltas
             list(executor.map(submit_result, *columns))
+        self._change_settings(paused=False)
         self._previous_indices = updates.member_indices
         self._model = self._clients[0].fetch_model(model.version, TIMEOUT_SECONDS)
         if self._model.version != updates.round_number:
             sys.exit(f"round {updates.round_number} produced version {self._model.version}")
         print(f"version {self._model.version}", end="\r", file=sys.stderr)
         return self._model.weights
+
+    def _change_settings(self, **patch):
+        self._admin.request_json("PATCH", "/v1/admin/settings", body=patch, timeout=TIMEOUT_SECONDS)
 
     def prepare_round(self, updates):
         for index in updates.member_indices:
@@ -102,7 +106,8 @@ class ClusterStrategy:
         client = self._clients[index]
         if candidate := client.fetch_candidate(TIMEOUT_SECONDS):
             pair = [model and evaluate_model(model) for model in (candidate, candidate.release)]
-            client.submit_candidate_evaluation(candidate, *pair, TIMEOUT_SECONDS)
+            with suppress(EvaluationWindowClosedError):  # It is decided in the background.
+                client.submit_candidate_evaluation(candidate, *pair, TIMEOUT_SECONDS)
         return candidate and candidate.release
 
     def _build_evaluation(self, index, loss, accuracy):

@@ -4,14 +4,21 @@ import base64
 import copy
 import io
 import logging
+import os
 import pickle
-from contextlib import contextmanager
+import subprocess
+import sys
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
 from support.stand_ins import adapter, compute_outputs, create_model, nn, torch
 
-from layerfair.client import Transport
+from layerfair import Evaluation
+from layerfair.client import Release, Transport
+from layerfair.client.references import ReferenceSender
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 from layerfair.errors import InvalidModelError
@@ -103,6 +110,26 @@ def test_private_loop_sends_no_reference_and_withdraws_an_earlier_one(tmp_path, 
         assert fetch_reference(cluster) is None
 
 
+def test_reference_is_sent_once_per_release_and_seldom(tmp_path):
+    client = mock.Mock(**{"transport.state_directory": tmp_path})
+    sent_versions, evaluation = [], Evaluation(0.5, 0.5, 10)
+    # By version: the number and version of its release. Release 9 is that of a rollback.
+    releases = {
+        1: (1, 0),
+        5: (2, 4),
+        9: (3, 8),
+        20: (3, 8),
+        153: (3, 8),
+        170: (8, 165),
+        171: (9, 8),
+    }
+    for version, (number, release_version) in releases.items():
+        client.upload_reference.side_effect = lambda _, v=version: sent_versions.append(v)
+        sender = ReferenceSender(client, mock.Mock(), lambda: True)  # As after a restart.
+        sender.send_if_due(Release(number, "", release_version, {}), evaluation, version)
+    assert sent_versions == [1, 9, 153, 170, 171]
+
+
 def test_unsupported_model_trains_as_before_and_logs_the_cause_once(tmp_path, caplog):
     def train_through_forward(model):
         train(type("Direct", (), {"__call__": model.forward, "parameters": model.parameters})())
@@ -113,6 +140,32 @@ def test_unsupported_model_trains_as_before_and_logs_the_cause_once(tmp_path, ca
     warnings = [r.getMessage() for r in caplog.records if r.levelno >= logging.WARNING]
     (message,) = (message for message in warnings if "sends no reference" in message)
     assert "has not called the module as model(inputs)" in message
+
+
+RANK_PROGRAM = """
+import sys
+from test_member_references import *
+
+kit, rendezvous_path, rank = *sys.argv[1:3], int(sys.argv[3])
+torch.distributed.init_process_group("gloo", f"file://{rendezvous_path}", rank=rank, world_size=2)
+model = create_model()
+model.register_forward_hook(lambda *_: torch.distributed.barrier())
+model = nn.parallel.DistributedDataParallel(model)
+adapter.run_member(kit, model, train, evaluate, round_count=1, distributed=True)
+torch.distributed.destroy_process_group()
+"""
+
+
+def test_ranks_with_a_collective_forward_pass_send_a_reference(tmp_path):
+    paths = os.pathsep.join(map(str, Path(__file__).parents[:2]))
+    with create_cluster(tmp_path, create_model()) as cluster, ExitStack() as stack:
+        command = [sys.executable, "-c", RANK_PROGRAM, cluster.member_kits["a"], tmp_path / "ranks"]
+        environment = os.environ | {"PYTHONPATH": paths, "GLOO_SOCKET_IFNAME": "lo"}
+        ranks = [subprocess.Popen([*command, rank], env=environment) for rank in "01"]
+        for process in ranks:
+            stack.callback(process.kill)
+        assert [process.wait(300) for process in ranks] == [0, 0]
+        assert fetch_reference(cluster).release_number == 1
 
 
 def sample_rows(model, run_calls):

@@ -110,7 +110,7 @@ def test_rounds_wait_for_no_worker_and_say_why_a_stand_in_is_missing(tmp_path):
         assert federation.admin.get_status()["stand_in_coverage"] == report["stand_in_coverage"]
         for command in ("status", "report"):
             output = run_command(cluster.admin_kit, command)
-            assert "A stand-in represented 0 of 2 long-absent members." in output
+            assert "A stand-in represented 0 of 2 overdue members." in output
             assert "run `layerfair worker`" in output
 
         kit = add_credential(cluster.admin_kit, "gpu", "worker")

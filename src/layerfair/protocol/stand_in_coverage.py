@@ -25,7 +25,7 @@ MISSING_REASON_DESCRIPTIONS: dict[MissingReason, str] = {
 
 
 class StandInCoverage(TypedDict):
-    """The members that had been absent for long in a round, and how many had a stand-in.
+    """The members that were overdue in a round, and how many had a stand-in.
 
     `missing_counts` counts the others by reason. `step_share` is the stand-in's largest share of a
     layer's step, and is part of that layer's `history_share`.
@@ -39,7 +39,7 @@ class StandInCoverage(TypedDict):
 
 def describe_coverage(coverage: StandInCoverage) -> str:
     """Return a sentence, and an indented line for each reason."""
-    members = format_count(coverage["overdue_member_count"], "long-absent member")
+    members = format_count(coverage["overdue_member_count"], "overdue member")
     lines = [f"A stand-in represented {coverage['represented_member_count']} of {members}."]
     lines += [
         f"  {count} without one: {MISSING_REASON_DESCRIPTIONS.get(reason, reason)}."

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import os
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -34,19 +33,12 @@ logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.2
 # The import of PyTorch and the computation run in a thread, and do not block the event loop.
 _MAX_BLOCKED_CPU_SECONDS = 60.0
-_NICENESS = 10
 
 
 async def supervise_stand_in_worker(context: ModelContext) -> None:
     """Run until cancelled. The process starts when the first result is due."""
     if find_worker_obstacle(context.schema):
         await asyncio.Event().wait()
-    while True:
-        try:
-            if await stand_in_store.wait_until_due(context, RECHECK_SECONDS):
-                break
-        except UnavailableError:
-            await asyncio.sleep(_RETRY_SECONDS)
     node = context.node
     serve = partial(
         _serve_tasks,
@@ -56,10 +48,15 @@ async def supervise_stand_in_worker(context: ModelContext) -> None:
         context.schema,
         context.schema_version,
     )
-    name = "the stand-in worker"
-    await SupervisedWorker(
-        name, node.config, serve, Channel.receive, _MAX_BLOCKED_CPU_SECONDS
-    ).run()
+    worker = SupervisedWorker(
+        "the stand-in worker", node.config, serve, Channel.receive, _MAX_BLOCKED_CPU_SECONDS
+    )
+
+    async def start_stand_in_worker() -> None:
+        if await stand_in_store.wait_until_due(context, RECHECK_SECONDS):
+            await worker.run()
+
+    await repeat_forever(start_stand_in_worker, _RETRY_SECONDS)
 
 
 async def _serve_tasks(
@@ -70,7 +67,6 @@ async def _serve_tasks(
     schema_version: int,
     parent: Channel,
 ) -> None:
-    os.nice(_NICENESS)  # Rounds and uploads take precedence.
     context = open_model_context(open_node(config, table, reserved_bytes), schema, schema_version)
     solver = await asyncio.to_thread(_create_solver, config)
 

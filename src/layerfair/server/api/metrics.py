@@ -82,7 +82,7 @@ def _list_round_metrics(status: Status, published: Published) -> Iterator[Metric
     missing_counts = status.stand_in_coverage["missing_counts"] if status.stand_in_coverage else {}
     yield _create_labelled_gauge(
         "members_without_stand_in",
-        "Long-absent members that had no stand-in in the last round.",
+        "Overdue members that had no stand-in in the last round.",
         "reason",
         {reason: missing_counts.get(reason, 0) for reason in MISSING_REASON_DESCRIPTIONS},
     )

@@ -26,7 +26,7 @@ function describeMissingStandIns(coverage) {
     .filter(([reason]) => reason in MISSING_STAND_IN_CAUSES)
     .map(
       ([reason, count]) =>
-        `No stand-in protects ${formatCount(count, "long-absent member")}: ` +
+        `No stand-in protects ${formatCount(count, "overdue member")}: ` +
         `${MISSING_STAND_IN_CAUSES[reason]}.`,
     );
 }

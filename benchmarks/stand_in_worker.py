@@ -1,0 +1,91 @@
+"""Time a stand-in worker's task, and a member's reference, on the 100 MB model with 500 inputs.
+
+    python benchmarks/stand_in_worker.py --members 600 --overdue 60 --threads 4
+
+The overdue members form groups of ten with similar inputs. No server runs.
+"""
+
+import argparse
+import tempfile
+import time
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import torch
+from torch import nn
+
+from layerfair.client.download import view_model
+from layerfair.protocol.stand_in import StandInRequest
+from layerfair.protocol.stand_in_tasks import StandInTask
+from layerfair.tensors.model_file import import_model
+from layerfair.tensors.reference_file import encode_reference
+from layerfair.torch import save_initial_model
+from layerfair.torch.local_model import ModuleState
+from layerfair.torch.references import build_module_reference
+from layerfair.torch.worker.solver import TaskSolver
+
+FEATURE_COUNT, WIDTH, BLOCK_COUNT, GROUP_SIZE = 500, 804, 38, 10
+
+
+class Block(nn.Linear):
+    def forward(self, hidden):
+        return hidden + super().forward(hidden.relu()) / 4
+
+
+@contextmanager
+def print_duration(label):
+    started_at, cpu_started_at = time.monotonic(), time.process_time()
+    yield
+    seconds, cpu_seconds = time.monotonic() - started_at, time.process_time() - cpu_started_at
+    print(f"{label}: {seconds:.1f} s, with {cpu_seconds:.1f} s of CPU", flush=True)
+
+
+def publish_model(module, directory):
+    save_initial_model(module, directory / "initial")
+    schema = import_model(directory / "initial", directory / "published")
+    flags = [schema.is_quantized(tensor) for tensor in schema.tensors]
+    return view_model(0, "", np.fromfile(directory / "published", np.uint8), flags)
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--members", type=int, default=600)
+    parser.add_argument("--overdue", type=int, default=60)
+    parser.add_argument("--threads", type=int, default=4)
+    arguments = parser.parse_args()
+    torch.set_num_threads(arguments.threads)
+    blocks = (Block(WIDTH, WIDTH) for _ in range(BLOCK_COUNT))
+    module = nn.Sequential(nn.Linear(FEATURE_COUNT, WIDTH), *blocks, nn.Linear(WIDTH, 2))
+    with tempfile.TemporaryDirectory() as directory, print_duration("Saving the model"):
+        model = publish_model(module, Path(directory))
+    generator = np.random.default_rng(0)
+    rows = {"0": generator.standard_normal((1000, FEATURE_COUNT), np.float32)}
+    with print_duration("A member's reference"):
+        state = ModuleState(module, (), Path())
+        reference = build_module_reference(state, rows, model.published_weights, 1, True)
+
+    files, quantiles = {}, reference.quantiles["0"]
+    for index in range(arguments.members):
+        group = index // GROUP_SIZE if index < arguments.overdue else arguments.members
+        shift = np.random.default_rng(group).normal(size=FEATURE_COUNT)
+        shift += generator.normal(0, 0.05, FEATURE_COUNT)
+        shifted = {"0": (quantiles + shift).astype(np.float32)}
+        files[f"{index:04d}"] = encode_reference(replace(reference, quantiles=shifted, seed=index))
+    member_ids = list(files)
+    weights = dict.fromkeys(member_ids[: arguments.overdue], 1.0)
+    request = StandInRequest(0, weights, tuple(member_ids[arguments.overdue :]))
+    task, solver = StandInTask(request, "", dict.fromkeys(files, "id"), 0), TaskSolver()
+    with print_duration("The worker's task"):
+        solver.add_references(task, files)
+        result, content = solver.solve_task(task, model)
+    print(f"Represented members: {len(result.summary.member_ids)}")
+    sizes = len(model.program), len(files[member_ids[0]]), len(content)
+    print("Bytes: {:,} of program, {:,} in a reference, {:,} in the update".format(*sizes))
+
+
+if __name__ == "__main__":
+    main()
