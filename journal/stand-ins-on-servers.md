@@ -62,4 +62,5 @@ Cells are the worst 10% at its lowest point / the present members' mean.
 
 | Task | Servers | `FairAggregator` | Without references |
 |---|---|---|---|
-| That of `test_absence_on_cluster.py`: 45 rounds away, fast drift | 78.8 / 87.4 and 79.0 / 87.1 in two runs | 74.0 / 86.6 | 49.4 / 87.1 |
+| `test_absence_on_cluster.py`: 45 rounds away under fast drift, seed 13001 | 78.8 / 87.0 | 80.4 / 86.2 | 49.4 / 87.1 |
+| The same, when members became overdue after 10 rounds instead of 4 | 78.8 / 87.4, and 79.0 / 87.1 | 74.0 / 86.6 | 49.4 / 87.1 |

@@ -28,7 +28,8 @@ from support.stand_ins import (
 )
 
 from layerfair.client import ApiError
-from layerfair.protocol.stand_in_tasks import UPDATE_PATH
+from layerfair.protocol.stand_in_tasks import PROGRAM_METADATA_KEY, UPDATE_PATH
+from layerfair.tensors.model_file import map_weights, write_model
 
 ALL_IDS = PRESENT_IDS + ABSENT_IDS
 
@@ -143,6 +144,18 @@ def test_rounds_wait_for_no_worker_and_say_why_a_stand_in_is_missing(tmp_path):
             report = federation.clients[member_id].get_report(number)
             assert report["stand_in"]["member_ids"] == expected_ids
         assert_no_unexpected_errors(cluster)
+
+
+def test_malformed_program_fails_no_round_and_is_reported(tmp_path):
+    path = write_initial_model(tmp_path / "valid.safetensors", has_program=False)
+    weights, header = map_weights(path)
+    write_model(weights, tmp_path / "model", header.metadata | {PROGRAM_METADATA_KEY: "text"})
+    with create_cluster(tmp_path, model_path=tmp_path / "model") as cluster:
+        federation = Federation(cluster)
+        federation.run_until_overdue()
+        federation.wait_for_result()
+        assert get_missing_counts(federation.run_round()) == {"worker_failed": 2}
+        assert "program is malformed" in cluster.servers[0].log_path.read_text()
 
 
 def test_revocation_drops_the_reference_and_the_updates_computed_from_it(tmp_path):

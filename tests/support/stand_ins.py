@@ -55,9 +55,9 @@ def write_initial_model(path, has_program):
     return path
 
 
-def create_cluster(directory, has_program=False, server_count=1):
+def create_cluster(directory, has_program=False, server_count=1, model_path=None):
     directory.mkdir(parents=True, exist_ok=True)
-    path = write_initial_model(directory / "initial.safetensors", has_program)
+    path = model_path or write_initial_model(directory / "initial.safetensors", has_program)
     rounds = RoundSettings(
         round_seconds=0.01, evaluation_timeout=0, release_interval=1000, report_visibility="named"
     )

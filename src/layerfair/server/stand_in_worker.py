@@ -13,7 +13,7 @@ from layerfair._support.cpus import count_usable_cpus
 from layerfair.client.download import Model, view_model
 from layerfair.config import ServerConfig
 from layerfair.coordinator.stand_ins import find_worker_obstacle
-from layerfair.errors import InvalidModelError, RequestError, UnavailableError
+from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import RECHECK_SECONDS
 from layerfair.processes.supervision import SupervisedWorker
 from layerfair.protocol.stand_in import StandInSummary
@@ -83,8 +83,8 @@ async def _serve_tasks(
         model = await _read_model(context, published)
         try:
             result, content = await asyncio.to_thread(solver.solve_task, task, model)
-        except InvalidModelError as error:
-            logger.error("no stand-in can be computed: %s", error)
+        except Exception as error:  # Another attempt on this version would fail in the same way.
+            logger.error("version %d gets no stand-in: %r", published.version, error)
             failed_ids = tuple(task.request.overdue_weights)
             summary, content = StandInSummary(published.version, ()), b""
             result = StandInResult(summary, task.digest, task.revocation_token, (), failed_ids)
