@@ -1,8 +1,10 @@
 """Which traces of probes make a CPU, disk or link slow."""
 
 import itertools
+import json
 import math
 import random
+from pathlib import Path
 
 import pytest
 
@@ -19,6 +21,8 @@ from layerfair.rpc.lag import (
 )
 
 FAST = ProbeRange(0.004, 0.018)
+# From `benchmarks/slow_server.py` and `three_sites.py`: each probe's fields, and its reference.
+RECORDED_TRACES = json.loads(Path(__file__).with_name("lag_traces.json").read_text())
 
 
 def replay_probes(resource, rows):
@@ -43,6 +47,17 @@ def draw_rows(seed, medians, sigma, row_count):
         [generator.lognormvariate(math.log(median), sigma) for median in medians]
         for _ in range(row_count)
     ]
+
+
+@pytest.mark.parametrize("trace", RECORDED_TRACES, ids=lambda trace: trace["name"])
+def test_recorded_trace_has_one_verdict_or_none(trace):
+    lag, verdicts = Lag(), []
+    for seconds, round_trip_seconds, traffic, has_timed_out, *reference in trace["probes"]:
+        probe = Probe(seconds, round_trip_seconds, frozenset(traffic), has_timed_out)
+        lag = judge_probe(lag, trace["resource"], probe, ProbeRange(*reference))
+        verdicts.append(lag.is_slow)
+    expected = [False, True] if trace["is_slow"] else [False]
+    assert [is_slow for is_slow, _ in list_run_lengths(verdicts)] == expected
 
 
 @pytest.mark.parametrize("server_count", [2, 3, 5])

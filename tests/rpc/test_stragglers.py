@@ -31,6 +31,7 @@ def assign_all_roles(fields_by_index, down_indexes=()):
         ({1: {"slow_indexes": (0, 2, 3, 4)}}, (), {1}),
         ({0: {"slow_indexes": (4,)}, 2: {"slow_indexes": (4,)}}, (), {4}),
         ({0: {"slow_indexes": (4,)}}, (), {4}),
+        ({0: {"slow_indexes": (4,), "probe_ranges": {"link": (0.09, 0.3)}}}, (), {0}),
         ({1: SLOW_CPU}, (4,), {1}),
         ({1: SLOW_CPU, 3: SLOW_DISK}, (4,), {3}),
         ({1: SLOW_CPU}, (3, 4), set()),

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from layerfair._support.quorum import get_majority_count
+from layerfair.rpc.lag import get_limit, get_reference
 from layerfair.rpc.reports import Link, Rank, Ranks, ServerHealth
 
 Reports = Mapping[int, ServerHealth]
@@ -79,7 +80,7 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
 
     stragglers: frozenset[int] = frozenset()
     lags = [
-        list_links(lambda report: report.slow_indexes),
+        _orient_slow_links(list_links(lambda report: report.slow_indexes), reports),
         list_servers(lambda report: "disk" in report.slow_resources),
         list_servers(lambda report: not {"cpu", "timer"}.isdisjoint(report.slow_resources)),
     ]
@@ -159,6 +160,17 @@ def find_live_term(reports: Reports) -> int:
 def _list_peers(links: Iterable[Link], server_index: int | None) -> set[int]:
     """Return the servers that one of `links`, in either direction, connects to `server_index`."""
     return {i for link in links if server_index in link for i in link if i != server_index}
+
+
+def _orient_slow_links(links: Sequence[Link], reports: Reports) -> list[Link]:
+    """Make a source whose other links are slow too the target, which is omitted in a tie."""
+    if not links:
+        return []
+    ranges = {index: report.probe_ranges.get("link", (0, 0)) for index, report in reports.items()}
+    reference = get_reference(list(ranges.values()), get_majority_count(len(ranges)))
+    return [
+        link[::-1] if ranges[link[0]][1] > get_limit("link", reference) else link for link in links
+    ]
 
 
 def _exclude_servers(indexes: Iterable[int]) -> list[Link]:

@@ -131,12 +131,14 @@ class _LinkProbe:
         await self._probe_bandwidth(request)
         if self.lag.is_slow != previous.is_slow:
             self._log_change(previous.is_slow, "bandwidth probes")
-        if self.lag.is_slow and not self.lag.is_undecided:
+        if self.lag.is_stalled:
             self.backoff.record_failure(time.monotonic())
         if self.lag.score > previous.score and not self.lag.is_slow:
             table.request_probes()  # The reference must be as recent as the suspect's probes.
-        if self.lag.score == previous.score and not self.may_be_cut:
+        if self.lag.score == previous.score and not (self.may_be_cut or self.lag.is_stalled):
             pause = table.get_reference("link").shortest / _MAX_PROBE_SHARE
+            if self.lag.is_slow and not self.lag.is_undecided:
+                pause = _MAX_PAUSE_SECONDS
             pause = table.extend_for_starvation(
                 min(max(pause, FAILURE_SECONDS), _MAX_PAUSE_SECONDS)
             )
