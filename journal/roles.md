@@ -144,15 +144,14 @@ one that it hears from, receives the coordinator's heartbeats.
 | Defect | Is found when |
 |---|---|
 | Blocked port | A TCP connection to `peer_port` or `etcd_peer_port`, tried every 2 s, fails or takes 2 s. |
-| Slow link | After a request has taken 0.5 s, a probe gets under 4 Mbit/s. This does not count if the link carries 20 Mbit/s of other data or, on Linux, if the probe waited for the receiving process, unless that happens twice between responsive servers. |
-| Slow disk | Two probes take over 0.1 s and four times the others' median. The server stays `healthy`. |
-| Slow etcd | A read has taken 0.5 s, none has taken under 0.25 s for 2 s, and local load does not explain it. If a majority has this for 2 s more, the leader gives way. |
+| Slow CPU, disk or link | Its probes take three times as long as a majority's. See [slow-servers.md](slow-servers.md), which replaced the limits of 4 Mbit/s and 0.1 s. |
+| Slow etcd | A read has taken 0.5 s, none has taken under 0.25 s for 2 s, and neither load nor distance explains it. If a majority has this for 2 s more, the leader gives way. |
 | Timeout | A server finishes after the majority by 3 s (a read or write), 6 s (a fetch of results) or 10 s (a stage), and by four times the majority's time. |
 | Failed stage | An attempt times out, or is a round's second to fail. After 4 s of failures, the coordinator gives way. |
 
-Slow links, timeouts and failed stages are retried after 4 s, which doubles up to 64 s while they recur.
-A coordinator finishes a running attempt despite a slow disk or slow etcd. A leader that cannot transfer
+Stalled links, timeouts and failed stages are retried after 4 s, which doubles up to 64 s while they recur.
+A coordinator finishes a running attempt despite slow etcd. A leader that cannot transfer
 its role pauses its etcd for 3.5 s, so that the others hold an election.
 
-A server is `disk_failing` if a synced probe write failed or took 10 s; or two of three took over 0.5 s and four
-times the other servers' median, or one is taking ten times that. That ends below 0.1 s or that multiple.
+A server is `disk_failing` if a synced probe write failed or took 10 s; or two of three took over 0.5 s and three
+times the other servers' probes, or one is taking ten times that. That ends below 30 ms or that multiple.

@@ -135,12 +135,13 @@ class _LinkProbe:
             self.backoff.record_failure(time.monotonic())
         if self.lag.score > previous.score and not self.lag.is_slow:
             table.request_probes()  # The reference must be as recent as the suspect's probes.
-        if self.lag.score == previous.score and not (self.may_be_cut or self.lag.is_stalled):
+        has_timed_out = self.may_be_cut or self.lag.is_stalled or self._timeout_count
+        if self.lag.score == previous.score and not has_timed_out:
             pause = table.get_reference("link").shortest / _MAX_PROBE_SHARE
             if self.lag.is_slow and not self.lag.is_undecided:
                 pause = _MAX_PAUSE_SECONDS
             pause = table.extend_for_starvation(
-                min(max(pause, FAILURE_SECONDS), _MAX_PAUSE_SECONDS)
+                min(max(pause, BANDWIDTH_PROBE_SECONDS), _MAX_PAUSE_SECONDS)
             )
             await asyncio.sleep(self.started_at + pause - time.monotonic())
 
