@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from layerfair.aggregation import LayerShape, PartitionGrams
 from layerfair.aggregation.packed_matrix import PackedMatrix, count_packed_entries
 
 
@@ -44,3 +45,29 @@ def test_operations_match_the_dense_matrix(row_count, slot_count):
     row = generator.standard_normal(row_count + 1)
     bordered = np.block([[dense, row[:-1, None]], [row]])
     assert_operations_match(packed.append_row(row), bordered, generator)
+
+
+@pytest.mark.parametrize("has_equal_slots", [True, False])
+def test_merged_groups_read_each_layer_once(has_equal_slots):
+    generator, indexes, matrices = np.random.default_rng(0), np.arange(40), []
+    for seed in range(5):
+        entries = np.zeros(count_packed_entries(40), np.float32)
+        positions = PackedMatrix.from_entries(entries, indexes).locate_entries(
+            indexes[:, None], indexes
+        )
+        entries[positions] = (vectors := generator.standard_normal((40, 4))) @ vectors.T
+        slots = np.random.default_rng(0 if has_equal_slots else seed).permutation(40)[:33]
+        matrices.append(PackedMatrix.from_entries(entries, slots))
+    read_indexes = []
+    grams = PartitionGrams(
+        {index: LayerShape(str(index), 4) for index in range(5)},
+        {index: matrix.diagonal() for index, matrix in enumerate(matrices)},
+        lambda index: read_indexes.append(index) or matrices[index],
+    )
+    for group in ([0, 1], [0, 1, 2], [0, 1, 2, 3], [3, 4]):
+        dense = sum(np.asarray(matrices[index]) for index in group)
+        expected = dense / np.sqrt(np.outer(dense.diagonal(), dense.diagonal()))
+        cosines = grams.compute_geometry(group).cosines
+        np.testing.assert_allclose(np.asarray(cosines), expected, atol=1e-9)
+        np.testing.assert_allclose(cosines @ dense[0], expected @ dense[0], atol=1e-9)
+    assert read_indexes == [0, 1, 2, 3, 3, 4]

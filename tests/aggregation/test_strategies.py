@@ -1,5 +1,7 @@
 """Each strategy and the QP solver, against independent float64 solutions."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy.optimize import nnls
@@ -12,6 +14,7 @@ from layerfair.aggregation.solvers.box_qp import (
     solve_by_pivoting,
     solve_by_working_sets,
 )
+from layerfair.aggregation.solvers.subsystems import SubsystemSolver
 
 
 def normalize_rows(rows):
@@ -128,3 +131,19 @@ def test_min_norm_direction_is_the_rescaled_min_norm_point(has_equal_losses):
     assert compute_cosines([expected], record.direction)[0] > 1 - 1e-6
     mean_norm = np.linalg.norm(deltas.mean(axis=0))
     assert np.linalg.norm(record.direction) == pytest.approx(mean_norm, rel=1e-4)
+
+
+def test_low_rank_problem_is_solved_without_systems_over_most_rows(monkeypatch):
+    problem = create_box_problem(1500, 100, seed=0)
+    problem = replace(problem, upper_bounds=np.full(1500, np.inf), max_rank=100)
+    sizes, solve_subsystem = [], SubsystemSolver.solve_subsystem
+
+    def record_size(solver, mask, right_side):
+        sizes.append(mask.sum())
+        return solve_subsystem(solver, mask, right_side)
+
+    monkeypatch.setattr(SubsystemSolver, "solve_subsystem", record_size)
+    check_kkt_conditions(
+        problem, solve_box_qp(problem, np.full(1500, 1e-3) * (np.arange(1500) < 600))
+    )
+    assert max(sizes, default=0) <= 512

@@ -37,6 +37,7 @@ class PartitionGrams:
     read_gram: Callable[[int], SymmetricMatrix]
     sketched_indexes: frozenset[int] = frozenset()
     _cache: dict[tuple[int, ...], Geometry] = field(default_factory=dict)
+    _packed_sum: tuple[tuple[int, ...], SymmetricMatrix] | None = None
 
     @classmethod
     def from_exact(
@@ -53,9 +54,7 @@ class PartitionGrams:
         return compute_norms(squared_norms, sum(self.layers[index].size for index in indexes))
 
     def compute_geometry(self, indexes: Sequence[int]) -> Geometry:
-        norms, gram = self.compute_norms(indexes), self.read_gram(indexes[0])
-        for index in indexes[1:]:
-            gram = gram + self.read_gram(index)
+        norms, gram = self.compute_norms(indexes), self._sum_grams(tuple(indexes))
         return Geometry(
             tuple(self.layers[index] for index in indexes),
             norms,
@@ -69,6 +68,17 @@ class PartitionGrams:
             self._cache.clear()
             self._cache[key] = self.compute_geometry(indexes)
         return self._cache[key]
+
+    def _sum_grams(self, indexes: tuple[int, ...]) -> SymmetricMatrix:
+        """Merging extends a group by one layer at a time, so continue the previous sum."""
+        summed_indexes, gram = self._packed_sum or ((), None)
+        if gram is None or indexes[: len(summed_indexes)] != summed_indexes:
+            summed_indexes, gram = indexes[:1], self.read_gram(indexes[0])
+        for index in indexes[len(summed_indexes) :]:
+            gram = gram + self.read_gram(index)
+        # A dense matrix is about to be overwritten.
+        self._packed_sum = (indexes, gram) if isinstance(gram, PackedMatrix) else None
+        return gram
 
 
 def rescale_gram(gram: SymmetricMatrix, squared_norms: FloatArray) -> SymmetricMatrix:

@@ -18,21 +18,39 @@ from layerfair.aggregation.records import BoolArray, FloatArray
 Entries = NDArray[np.floating]
 Indexes = NDArray[np.intp]
 # A strip in float64 stays in the processor's cache.
-_STRIP_ROW_COUNT = 16
+STRIP_ROW_COUNT = 16
 _BATCH_ENTRY_COUNT = 1 << 15
 # Up to this size, a dense copy is faster.
 _MAX_DENSE_ROW_COUNT = 1024
 
 
 def count_packed_entries(slot_count: int) -> int:
-    strip_count = -(-slot_count // _STRIP_ROW_COUNT)
-    return _STRIP_ROW_COUNT**2 * strip_count * (strip_count + 1) // 2
+    strip_count = -(-slot_count // STRIP_ROW_COUNT)
+    return STRIP_ROW_COUNT**2 * strip_count * (strip_count + 1) // 2
 
 
 def split_rows(row_count: int, column_count: int) -> list[slice]:
     """Return batches of rows whose temporary arrays stay in the processor's cache."""
     length = max(1, _BATCH_ENTRY_COUNT // max(1, column_count))
     return [slice(i, min(row_count, i + length)) for i in range(0, row_count, length)]
+
+
+def _iterate_strips(entries: Entries, slot_count: int) -> Iterator[tuple[slice, FloatArray]]:
+    """Yield each strip's slots and a copy of it."""
+    offset = 0
+    for stop in range(STRIP_ROW_COUNT, slot_count + 1, STRIP_ROW_COUNT):
+        strip = entries[offset : (offset := offset + STRIP_ROW_COUNT * stop)]
+        yield slice(stop - STRIP_ROW_COUNT, stop), strip.reshape(-1, stop).astype(np.float64)
+
+
+def multiply_strips(entries: Entries, weights: FloatArray, products: FloatArray) -> None:
+    """Add the products of `weights` with the stored triangle and with its transpose."""
+    for rows, strip in _iterate_strips(entries, len(weights)):
+        products[rows] += strip @ weights[: rows.stop]
+        products[: rows.stop] += weights[rows] @ strip
+
+
+StripKernel = Callable[[Entries, FloatArray, FloatArray], None]
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,6 +66,8 @@ class PackedMatrix:
     scales: FloatArray
     left: FloatArray
     right: FloatArray
+    float32_kernel: StripKernel = multiply_strips
+    """A faster equivalent of `multiply_strips`, for float32 entries."""
     _products: dict[bytes, FloatArray] = field(default_factory=dict, init=False)
 
     __array_ufunc__ = None  # Makes `array @ self` call `__rmatmul__`.
@@ -102,6 +122,10 @@ class PackedMatrix:
         return elements
 
     def __add__(self, other: "SymmetricMatrix") -> Self:
+        if isinstance(other, PackedMatrix) and self._can_add_entries(other):
+            count = count_packed_entries(self._slot_count)
+            entries = np.add(self.entries[:count], other.entries[:count], dtype=np.float64)
+            return replace(self, entries=entries)
         indexes = np.arange(len(self))
         total = self.from_entries(np.zeros(count_packed_entries(len(self))), indexes)
         for batch in split_rows(len(self), len(self)):
@@ -126,23 +150,29 @@ class PackedMatrix:
 
     @cached_property
     def _row_offsets(self) -> Indexes:
-        strips, rows = np.divmod(self.slots, _STRIP_ROW_COUNT)
-        return np.asarray(_STRIP_ROW_COUNT * (strips + 1) * (_STRIP_ROW_COUNT * strips // 2 + rows))
+        strips, rows = np.divmod(self.slots, STRIP_ROW_COUNT)
+        return np.asarray(STRIP_ROW_COUNT * (strips + 1) * (STRIP_ROW_COUNT * strips // 2 + rows))
 
     @cached_property
     def _slot_count(self) -> int:
-        return (int(self.slots.max(initial=-1)) // _STRIP_ROW_COUNT + 1) * _STRIP_ROW_COUNT
+        return (int(self.slots.max(initial=-1)) // STRIP_ROW_COUNT + 1) * STRIP_ROW_COUNT
 
     @cached_property
     def _stored_diagonal(self) -> Entries:
         return np.asarray(self.entries[self._row_offsets + self.slots])
 
+    def _can_add_entries(self, other: "PackedMatrix") -> bool:
+        return (
+            np.array_equal(self.slots, other.slots)
+            and np.array_equal(self.scales, other.scales)
+            and not (self.left.size or other.left.size)
+        )
+
     def _multiply_vector(self, vector: NDArray[Any]) -> FloatArray:
         weights = np.bincount(self.slots, vector * self.scales, self._slot_count)
         products = np.zeros(self._slot_count)
-        for rows, strip in self._iterate_strips():
-            products[rows] += strip @ weights[: rows.stop]
-            products[: rows.stop] += weights[rows] @ strip
+        kernel = self.float32_kernel if self.entries.dtype == np.float32 else multiply_strips
+        kernel(self.entries, weights, products)
         stored_products = products[self.slots] - self._stored_diagonal * weights[self.slots]
         return np.asarray(stored_products * self.scales + self.left @ (vector @ self.right))
 
@@ -155,13 +185,6 @@ class PackedMatrix:
             elements += np.vecdot(self.left[rows], self.right[columns])
         return np.asarray(elements)
 
-    def _iterate_strips(self) -> Iterator[tuple[slice, FloatArray]]:
-        """Yield each strip's slots and a copy of it."""
-        offset = 0
-        for stop in range(_STRIP_ROW_COUNT, self._slot_count + 1, _STRIP_ROW_COUNT):
-            strip = self.entries[offset : (offset := offset + _STRIP_ROW_COUNT * stop)]
-            yield slice(stop - _STRIP_ROW_COUNT, stop), strip.reshape(-1, stop).astype(np.float64)
-
     def _compare_elements(self, compare: Callable[[Any, float], Any], limit: float) -> BoolArray:
         """Fast if few elements satisfy the comparison."""
         if len(np.unique(self.slots)) < len(self):  # After `append_row`.
@@ -169,7 +192,7 @@ class PackedMatrix:
         result, rows_by_slot = np.zeros((len(self),) * 2, np.bool_), np.full(self._slot_count, -1)
         rows_by_slot[self.slots] = np.arange(len(self))
         scales, left, right = (item[rows_by_slot] for item in (self.scales, self.left, self.right))
-        for slots, strip in self._iterate_strips():
+        for slots, strip in _iterate_strips(self.entries, self._slot_count):
             strip *= scales[slots, None]
             strip *= scales[: slots.stop]
             if left.size:

@@ -28,6 +28,9 @@ _MAX_WORKING_SETS = 16
 _MIN_WORKING_SET_GROWTH = 32
 # DAQP takes about a second at this size, and minutes at 5,000.
 _MAX_WORKING_SET_SIZE = 1024
+# Pivoting over more variables than the rank cycles, at a cubic cost. Up to this rank, working
+# sets have room for the solution, so they take over once more than this many variables are free.
+_MAX_LOW_RANK = _MAX_WORKING_SET_SIZE // 2
 _DAQP_ITERATIONS_PER_VARIABLE = 5
 _DAQP_INFINITY = 1e30
 
@@ -42,6 +45,7 @@ class BoxProblem:
     ridge: float
     # An objective below this proves that the caller's constraints are infeasible, or as good as.
     objective_floor: float = -np.inf
+    max_rank: float = np.inf
 
     def multiply_hessian(self, values: FloatArray) -> FloatArray:
         (rows,) = values.nonzero()
@@ -87,6 +91,8 @@ def solve_by_pivoting(problem: BoxProblem, initial: FloatArray) -> BoxSolution:
     fewest_violations, stalled_count = len(initial) + 1, 0
     solver = SubsystemSolver(problem.hessian, problem.ridge)
     for _ in range(_MAX_PIVOT_ITERATIONS):
+        if problem.max_rank <= _MAX_LOW_RANK < is_free.sum():
+            break
         values = np.where(is_at_upper, upper_bounds, 0.0)
         gradient = problem.linear + problem.multiply_hessian(values)
         try:

@@ -106,6 +106,7 @@ def _solve_dual(
         ridge=ridge,
         # The optimum is -|d - target|^2 / 2, so below this d is farther from the target than 0 is.
         objective_floor=-(length**2) / 2,
+        max_rank=problem.size,
     )
     default = live_direction.multipliers if live_direction else np.zeros_like(target)
     initial = problem.get_initial_multipliers(live_direction is not None, default)
