@@ -7,6 +7,7 @@ import sys
 import numpy as np
 import pytest
 
+from layerfair.aggregation.packed_matrix import count_packed_entries, multiply_strips
 from layerfair.compute.piece_rows import CompiledRowGroup, RowGroup, multiply_rows, sum_rows
 from layerfair.tensors.quantization import decode_values, encode_values
 
@@ -79,6 +80,43 @@ def test_sum_of_a_block_does_not_depend_on_its_position(is_compiled):
     groups, _ = create_groups(np.tile(values, 40), is_compiled)
     (sums,) = sum_rows(groups, values[:1, :31], 39 * 64 + 5)
     assert np.array_equal(sums, np.resize(sums[:64], len(sums)))
+
+
+@pytest.mark.parametrize("is_compiled", [True, False])
+@pytest.mark.parametrize("width", [2, 31, 64, 1024, 1025, 4999, 5000])
+def test_sketch_of_any_width_has_the_norms_of_the_last_rows(is_compiled, width):
+    generator = np.random.default_rng(0)
+    groups, decoded = create_groups(generator.standard_normal((9, 5000), np.float32), is_compiled)
+    signs, expected = generator.choice(np.float32([-1, 1]), 5000), np.zeros((width, 9))
+    np.add.at(expected, np.arange(5000) % width, (decoded * signs).T)
+    block, squared_norms = np.zeros((9, width), np.float32), np.zeros(4)
+    for group in groups:
+        group.write_sketches(signs, width, squared_norms, block, 0)
+    np.testing.assert_allclose(block, expected.T, atol=1e-3)
+    np.testing.assert_allclose(squared_norms, (decoded[-4:] ** 2).sum(axis=1), rtol=1e-6)
+
+
+@pytest.mark.parametrize("vector_count", [1, 2, 4, 5])
+@pytest.mark.parametrize("scale", [1e-15, 2e14])
+def test_passes_handle_extreme_values_and_scales(vector_count, scale):
+    """A legal block of zeros can have any finite scale."""
+    generator = np.random.default_rng(0)
+    groups, decoded = create_groups(scale * generator.standard_normal((16, 200), np.float32), True)
+    groups[0].records[0, OFFSET : OFFSET + 34], decoded[0, :64] = [0x7F, 0x7F] + [0] * 32, 0
+    coefficients = 100 * generator.standard_normal((vector_count, 16), np.float32)
+    sums = sum_rows(groups, coefficients, 200)
+    np.testing.assert_allclose(sums, coefficients @ decoded, atol=1e-3 * scale)
+    np.testing.assert_allclose(multiply_rows(groups, sums), sums @ decoded.T, atol=0.1 * scale**2)
+
+
+@pytest.mark.parametrize("slot_count", [16, 208])
+def test_product_with_a_packed_matrix_matches_numpy(slot_count):
+    generator = np.random.default_rng(0)
+    entries = generator.standard_normal(count_packed_entries(slot_count), np.float32)
+    weights, (actual, expected) = generator.standard_normal(slot_count), np.ones((2, slot_count))
+    compiled_kernels.multiply_strips(entries, weights, actual)
+    multiply_strips(entries, weights, expected)
+    np.testing.assert_allclose(actual, expected, atol=1e-12)
 
 
 def run_sum(data_directory, prelude="", **variables):

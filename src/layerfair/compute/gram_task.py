@@ -33,7 +33,7 @@ class GramRows:
         self._block, self._column_count = block, 0
         self._sketch_width = sketch_width
         self._entries = np.zeros((len(block) - new_count * (not has_new_pairs), new_count))
-        self._squared_norms = np.zeros(len(block))
+        self._squared_norms = np.zeros(new_count * has_new_pairs)
 
     def add_piece(self, piece: Piece, groups: Sequence[RowGroup]) -> None:
         if width := min(piece.size, self._sketch_width):
@@ -65,7 +65,7 @@ class GramRows:
         kept, new = np.split(self._entries, [len(self._block) - new_count])
         parts = [kept.ravel()]
         if len(new):
-            norms = self._squared_norms[-new_count:] if self._sketch_width else new.diagonal()
+            norms = self._squared_norms if self._sketch_width else new.diagonal()
             parts += new[np.tri(new_count, dtype=np.bool_)], norms
         return narrow_entries(np.concatenate(parts))
 

@@ -9,6 +9,7 @@ import mmap
 import os
 import weakref
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -17,8 +18,10 @@ from layerfair.aggregation.packed_matrix import (
     Entries,
     Indexes,
     PackedMatrix,
+    StripKernel,
     SymmetricMatrix,
     count_packed_entries,
+    multiply_strips,
     split_rows,
     unpack_if_small,
 )
@@ -87,10 +90,13 @@ class GrowingGram:
         self._squared_norms: FloatArray = np.empty(0)
         self._entries = _SharedEntries(0, np.dtype(np.float32))
 
-    def get_matrix(self, row_ids: Sequence[str]) -> SymmetricMatrix:
+    def get_matrix(
+        self, row_ids: Sequence[str], kernel: StripKernel = multiply_strips
+    ) -> SymmetricMatrix:
         """Return the matrix of these rows, which is valid until the next change."""
         slots = self._slots[self._find_rows(row_ids)]
-        return unpack_if_small(PackedMatrix.from_entries(self._entries.values, slots))
+        matrix = PackedMatrix.from_entries(self._entries.values, slots)
+        return unpack_if_small(replace(matrix, float32_kernel=kernel))
 
     def get_squared_norms(self, row_ids: Sequence[str]) -> FloatArray:
         return self._squared_norms[self._find_rows(row_ids)]

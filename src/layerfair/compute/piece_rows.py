@@ -60,11 +60,13 @@ class RowGroup:
     def write_sketches(
         self, signs: Matrix, width: int, squared_norms: FloatArray, out: Matrix, out_column: int
     ) -> None:
+        """Also add to `squared_norms`, which belong to the last rows of `out`."""
         batch_length = max(1, _BLOCK_VALUE_COUNT // len(signs))
         for start in range(0, len(self.records), batch_length):
             batch = slice(start, start + batch_length)
             block, rows = self._decode_rows(0, len(signs), batch), self.row_indexes[batch]
-            squared_norms[rows] += sum_squares(block)
+            indexes = rows - len(out) + len(squared_norms)
+            squared_norms[indexes[indexes >= 0]] += sum_squares(block[indexes >= 0])
             out[rows, out_column : out_column + width] = sketch_rows(block, signs, width)
 
     def add_weighted_rows(self, coefficients: Matrix, sums: Matrix) -> None:
@@ -110,8 +112,7 @@ class CompiledRowGroup(RowGroup):
         self._run_kernel(self.kernels.multiply_rows, vectors, products)
 
     def _run_kernel(self, kernel: Callable[..., None], *arguments: object) -> None:
-        batch = allocate_matrix(self.kernels.BATCH_ROWS, self.kernels.BATCH_COLUMNS)
-        kernel(self.records, self.offset, BIT_COUNTS[self.encoding], *arguments, batch)
+        kernel(self.records, self.offset, BIT_COUNTS[self.encoding], *arguments)
 
 
 def sum_rows(groups: Sequence[RowGroup], coefficients: Matrix, value_count: int) -> Matrix:

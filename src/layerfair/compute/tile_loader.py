@@ -20,8 +20,8 @@ from layerfair.compute.tile_fetching import (
     save_tiles,
 )
 from layerfair.compute.worker import Worker
-from layerfair.storage.codec import Buffer, unwrap_record
-from layerfair.storage.layout import RECORD_PREFIX_BYTES
+from layerfair.storage.codec import Buffer, compute_checksum
+from layerfair.storage.layout import CHECKSUM_BYTES, RECORD_PREFIX_BYTES
 from layerfair.storage.reader import open_reader
 from layerfair.tensors.quantization import Encoding
 from layerfair.tensors.tiles import Piece
@@ -55,6 +55,15 @@ class TileLoader:
                 (np.array(rows, np.int64), records),
                 memory[records.size :],
             )
+        # Slicing each record for each tile would take as long as its checksum.
+        self._fields = {
+            row: (
+                record[:CHECKSUM_BYTES],
+                record[CHECKSUM_BYTES:RECORD_PREFIX_BYTES],
+                record[RECORD_PREFIX_BYTES:],
+            )
+            for row, record in self._records.items()
+        }
         # By source and row. A source is a shard index, or the directory of saved tiles.
         self._descriptors: dict[int | str, dict[int, int | None]] = defaultdict(dict)
         # Further files are opened for each read. The other half is for connections.
@@ -136,11 +145,14 @@ class TileLoader:
         descriptors, absent_rows = self._descriptors[source], []
         for row in rows:
             record, object_id = self._records[row], self._row_ids[row]
+            checksum, header, tile = self._fields[row]
             descriptor = descriptors.get(row) or self._get_descriptor(row, source)
             if descriptor is not None:
                 try:
                     os.preadv(descriptor, (record,), record_index * len(record))
-                    if unwrap_record(object_id, shard_index, stripe_index, record):
+                    if checksum == compute_checksum(
+                        object_id, shard_index, stripe_index, header, tile
+                    ):
                         continue
                 except OSError:
                     pass
