@@ -8,7 +8,7 @@ Nothing here is agreed state: any coordinator may resume a session, and losing a
 import asyncio
 import itertools
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NoReturn
@@ -40,6 +40,8 @@ _MAX_BLOCK_BYTES = 20 << 20
 _FETCH_TASK_BYTES = 12 << 20
 # Passes are frequent when the close is near. At other times, the server may return before it.
 _PREFETCH_WINDOW_SECONDS = 30.0
+# Summing fewer entries a layer holds the GIL most of the time.
+_MIN_THREADED_ENTRY_COUNT = 100_000
 # A solve holds the free variables' matrix and its factor, of up to half the rows, in float64.
 _SOLVE_BYTES_PER_ENTRY = 4
 _MAX_CONCURRENT_SOLVE_BYTES = 1024 << 20
@@ -143,23 +145,29 @@ class GramService:
             response = await self._control.request(owner, messages.PARTIALS_PATH, body)
             return {int(key): value for key, value in safetensors.numpy.load(response).items()}
 
-        def extend_totals() -> bytes:
-            new_rows = {
-                index: total.replace_rows(
+        def extend_totals(batch: Sequence[int]) -> dict[int, Entries]:
+            return {
+                index: totals[index].replace_rows(
                     request.row_ids,
                     request.kept_indexes,
                     [part[index] for part in parts if index in part],
                 )
-                for index, total in totals.items()
+                for index in batch
             }
-            return safetensors.numpy.save({"summary": self._summarize_layers(new_rows)})
 
         parts = await gather_or_cancel(map(fetch_partials, request.owner_indexes))
         self._get_state(session)  # A later session may have taken over the matrices.
         totals = {index: state.totals.pop(index, GrowingGram()) for index in indexes}
-        summary = await asyncio.to_thread(extend_totals)
+        entry_count = count_new_entries(len(request.kept_indexes), len(request.row_ids))
+        thread_count = self._pool.worker_count if entry_count >= _MIN_THREADED_ENTRY_COUNT else 1
+        batches = await gather_or_cancel(
+            asyncio.to_thread(extend_totals, indexes[first::thread_count])
+            for first in range(min(thread_count, len(indexes)))
+        )
+        new_rows = {index: rows for batch in batches for index, rows in batch.items()}
+        summary = await asyncio.to_thread(self._summarize_layers, new_rows)
         state.totals |= totals
-        return summary
+        return safetensors.numpy.save({"summary": summary})
 
     async def solve_layers(self, request: messages.SolveRequest) -> bytes:
         state = self._get_state(request.session)
@@ -236,22 +244,25 @@ class GramService:
         self._fetched = tile_indexes, set(row_ids)
 
     async def _run_solves(
-        self, state: _SessionState, solves: Iterable[tuple[Sequence[int], MeasuredStep | None]]
+        self, state: _SessionState, solves: Sequence[tuple[Sequence[int], MeasuredStep | None]]
     ) -> bytes:
         """Run as many solves at a time as the memory limit allows."""
         request = state.solve_request
         assert request is not None  # For the type checker: a session's stages run in order.
         solve_bytes = _SOLVE_BYTES_PER_ENTRY * max(1, _count_rows(state.totals)) ** 2
         semaphore = asyncio.Semaphore(max(1, _MAX_CONCURRENT_SOLVE_BYTES // solve_bytes))
+        # Every task carries the request, whose size is proportional to the number of layers.
+        batch_count = min(len(solves), self._pool.task_count)
 
-        async def run_solve(
-            indexes: Sequence[int], measured: MeasuredStep | None
-        ) -> dict[int, LayerStep | None]:
-            matrices = {index: state.totals[index] for index in indexes}
+        async def run_batch(first_index: int) -> dict[int, LayerStep | None]:
+            partitions = [
+                ({index: state.totals[index] for index in indexes}, measured)
+                for indexes, measured in solves[first_index::batch_count]
+            ]
             async with semaphore:
-                return await self._pool.run(tasks.solve_partition, matrices, request, measured)
+                return await self._pool.run(tasks.solve_partitions, request, partitions)
 
-        results = await gather_or_cancel(run_solve(*solve) for solve in solves)
+        results = await gather_or_cancel(map(run_batch, range(batch_count)))
         self._get_state(state.session)  # A later session may have changed the matrices.
         steps = {index: step for result in results for index, step in result.items()}
         return encode_json(messages.PlannedSteps(steps))

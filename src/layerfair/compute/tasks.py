@@ -11,6 +11,7 @@ from xxhash import xxh3_128_hexdigest
 from layerfair._support.serialization import decode_json
 from layerfair.aggregation import PartitionGrams
 from layerfair.aggregation.kernels import create_products
+from layerfair.aggregation.packed_matrix import multiply_strips
 from layerfair.aggregation.passes.planning import plan_steps, replan_step
 from layerfair.aggregation.passes.records import (
     EXACT_BIT_COUNT,
@@ -19,7 +20,6 @@ from layerfair.aggregation.passes.records import (
     MeasuredStep,
 )
 from layerfair.compute.assembly import get_job_path, get_payload_offset
-from layerfair.compute.assignment import list_layer_shapes
 from layerfair.compute.growing_gram import GrowingGram
 from layerfair.compute.messages import CombineResult, Payload, SolveInputs, SolveRequest
 from layerfair.compute.piece_rows import multiply_rows, sum_rows
@@ -30,7 +30,8 @@ from layerfair.tensors.step_file import PayloadEncoder
 from layerfair.tensors.tiles import Piece
 
 # With more bytes in a tile of all rows, a pass reads each block of rows but the last twice.
-_MAX_BLOCK_BYTES = 40 << 20
+# It decides the order of additions, so for tied tensors it must be equal on all servers.
+_MAX_BLOCK_BYTES = 96 << 20
 
 
 @lru_cache(maxsize=1)
@@ -38,23 +39,36 @@ def _decode_solve_inputs(encoded: bytes) -> SolveInputs:
     return decode_json(SolveInputs, encoded)
 
 
-async def solve_partition(
+async def solve_partitions(
     worker: Worker,
-    matrices: Mapping[int, GrowingGram],
     request: SolveRequest,
-    measured: MeasuredStep | None,
+    partitions: Sequence[tuple[Mapping[int, GrowingGram], MeasuredStep | None]],
 ) -> dict[int, LayerStep | None]:
-    """Plan the first pass of the layers in `matrices`, or the one after `measured`."""
-    inputs, shapes = _decode_solve_inputs(request.inputs), list_layer_shapes(worker.schema)
-    grams = PartitionGrams(
-        {index: shapes[index] for index in matrices},
-        {index: gram.get_squared_norms(inputs.row_ids) for index, gram in matrices.items()},
-        lambda index: matrices[index].get_matrix(inputs.row_ids),
+    """Plan the first pass of each partition's layers, or the one after its measured step."""
+    inputs = _decode_solve_inputs(request.inputs)
+    steps: dict[int, LayerStep | None] = {}
+    for matrices, measured in partitions:
+        grams = _select_grams(worker, request, inputs.row_ids, matrices)
+        if measured:
+            steps |= replan_step(inputs.plan, inputs.assessment, grams, measured)
+        else:
+            steps |= plan_steps(inputs.plan, inputs.assessment, grams, inputs.bit_counts)
+    return steps
+
+
+def _select_grams(
+    worker: Worker,
+    request: SolveRequest,
+    row_ids: Sequence[str],
+    matrices: Mapping[int, GrowingGram],
+) -> PartitionGrams:
+    kernel = worker.kernels.multiply_strips if worker.kernels else multiply_strips
+    return PartitionGrams(
+        {index: worker.layer_shapes[index] for index in matrices},
+        {index: gram.get_squared_norms(row_ids) for index, gram in matrices.items()},
+        lambda index: matrices[index].get_matrix(row_ids, kernel),
         frozenset(index for index in matrices if request.session.sketch_widths[index]),
     )
-    if measured:
-        return replan_step(inputs.plan, inputs.assessment, grams, measured)
-    return plan_steps(inputs.plan, inputs.assessment, grams, inputs.bit_counts)
 
 
 async def combine_tiles(

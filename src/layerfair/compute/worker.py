@@ -14,6 +14,8 @@ from numpy.typing import NDArray
 
 from layerfair._support.channel import Channel
 from layerfair._support.concurrency import gather_or_cancel
+from layerfair.aggregation import LayerShape
+from layerfair.compute.assignment import list_layer_shapes
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.compute.kernel_loading import load_kernels
 from layerfair.compute.messages import STAGE_TIMEOUT_SECONDS
@@ -55,6 +57,10 @@ class Worker:
     @cached_property
     def tiling(self) -> Tiling:
         return get_tiling(self.schema)
+
+    @cached_property
+    def layer_shapes(self) -> list[LayerShape]:
+        return list_layer_shapes(self.schema)
 
     @cached_property
     def reserved_bytes(self) -> int:
