@@ -19,8 +19,9 @@ from layerfair.tensors.tiles import Piece, get_tiling
 # With fewer rows, or a smaller ratio of size to width, the exact matrix costs less than the passes.
 _MIN_ROW_COUNT = 64
 _MIN_COMPRESSION = 4
-# A layer's sketch has at least this many columns per row, and in total.
-_COLUMNS_PER_ROW = 32
+# From this many rows on, float32 products alone repay the passes, since exact ones are float64.
+_MIN_UNCOMPRESSED_ROW_COUNT = 256
+# Products cost rows² x width and a pass rows x size, so more rows get more passes, not more columns.
 _MIN_LAYER_WIDTH = 32768
 # This width usually saves the third pass, and with up to this many rows costs less than that pass.
 _TWO_PASS_WIDTH = 110_000
@@ -46,14 +47,14 @@ def plan_sketch_widths(
     """
     if row_count < _MIN_ROW_COUNT:
         return (0,) * len(schema.layers)
-    min_width = max(_MIN_LAYER_WIDTH, _COLUMNS_PER_ROW * round_row_count(row_count))
+    min_compression = _MIN_COMPRESSION if row_count < _MIN_UNCOMPRESSED_ROW_COUNT else 1
     piece_size = max((piece.size for piece in get_tiling(schema).pieces), default=0)
 
     def plan_width(layer: Layer, bit_count: int) -> int:
-        if layer.size < _MIN_COMPRESSION * min_width or bit_count == BIT_COUNTS["float32"]:
+        if layer.size < min_compression * _MIN_LAYER_WIDTH or bit_count == BIT_COUNTS["float32"]:
             return 0
         has_two_passes = row_count <= _MAX_TWO_PASS_ROW_COUNT and layer.size >= _MIN_TWO_PASS_SIZE
-        layer_width = _TWO_PASS_WIDTH if has_two_passes else min_width
+        layer_width = _TWO_PASS_WIDTH if has_two_passes else _MIN_LAYER_WIDTH
         # An odd width spreads each column of a weight matrix over all columns of the sketch.
         return max(_MIN_PIECE_WIDTH, layer_width * piece_size // layer.size) | 1
 
