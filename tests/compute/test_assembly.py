@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -163,3 +164,32 @@ def test_file_that_changes_after_its_hash_is_not_published(server, monkeypatch, 
     with pytest.raises(UnavailableError, match="changed between its hash and its encoding"):
         asyncio.run(server.service.assemble_model(request))
     assert not server.scratch.models.contains(reference)
+
+
+@pytest.mark.parametrize("group_bytes", [1 << 20, 1 << 30])
+def test_payloads_are_fetched_with_one_request_for_each_group(server, monkeypatch, group_bytes):
+    request, requests, read_payloads = server.create_request(1), [], assembly.read_payloads
+
+    def record_request(scratch, payloads_request):
+        requests.append(payloads_request)
+        return read_payloads(scratch, payloads_request)
+
+    monkeypatch.setattr(assembly, "_PAYLOAD_GROUP_BYTES", group_bytes)
+    monkeypatch.setattr(assembly, "read_payloads", record_request)
+    asyncio.run(server.assemble_and_verify(request))
+    assert len(requests) == -(-request.objects.step.size // group_bytes) < len(server.parts)
+
+
+def test_payload_that_changes_in_the_step_file_is_not_applied(server):
+    request = server.create_request(1)
+    config = SimpleNamespace(servers=[SimpleNamespace(name="server-1")])
+    server.worker = replace(server.worker, config=config)
+
+    async def corrupt_payload(task, arguments):
+        if task is assembly.assemble_part and arguments[-1]:
+            content = np.memmap(assembly.get_job_path(server.scratch, request.job_id, "step"))
+            content[next(iter(arguments[-1].values())).record.payload_offset] ^= 1
+
+    server.before_task = corrupt_payload
+    with pytest.raises(UnavailableError, match="of the step is corrupt on server-1"):
+        asyncio.run(server.service.assemble_model(request))

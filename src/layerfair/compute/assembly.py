@@ -19,7 +19,7 @@ from layerfair.compute.worker import Worker
 from layerfair.errors import UnavailableError
 from layerfair.rpc.hedging import gather_with_hedge, merge_errors
 from layerfair.rpc.timing import FETCH_HEDGE_SECONDS
-from layerfair.storage.codec import encode_stripes
+from layerfair.storage.codec import Buffer, encode_stripes
 from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.model_cache import BLOCK_BYTES
 from layerfair.storage.scratch import Scratch
@@ -46,9 +46,10 @@ from layerfair.tensors.tiles import Piece, get_tiling
 
 # A payload exceeds its piece's float32 size by less than this: one padded block and a frame header.
 _PAYLOAD_OVERHEAD_BYTES = 256
-# All workers fetch from all servers at once, and larger requests overflow the network's queues.
+# A group costs one request to every server. Building starts once the first group has arrived.
+_PAYLOAD_GROUP_BYTES = 8 << 20
 _MAX_PART_TILE_COUNT = 64
-# A part costs one request to every server.
+# A part's fixed costs are its task, and appending to the direction's shards.
 _MIN_PART_TILE_COUNT = 20
 # Hashing starts once the first part is written, so each worker has several.
 _PARTS_PER_WORKER = 3
@@ -163,6 +164,24 @@ def plan_step_file(schema: ModelSchema, step: StepDescription) -> dict[int, Step
     return records
 
 
+def group_payloads(records: Mapping[int, StepRecord]) -> list[list[int]]:
+    """Return one piece index for each distinct payload, in ranges of the step file."""
+    indexes = {record.payload_offset: index for index, record in records.items()}
+    groups = itertools.groupby(sorted(indexes), lambda offset: offset // _PAYLOAD_GROUP_BYTES)
+    return [[indexes[offset] for offset in offsets] for _, offsets in groups]
+
+
+async def gather_payloads(
+    worker: Worker, job_id: str, sources: Mapping[int, PayloadSource]
+) -> None:
+    """Write a group of `group_payloads` to the step file."""
+    pieces = [worker.tiling.pieces[index] for index in sources]
+    payloads = await _fetch_payloads(worker, job_id, pieces, sources)
+    with get_job_path(worker.scratch, job_id, "step").open("r+b") as file:
+        file.seek(sources[pieces[0].index].record.payload_offset)
+        _write_new_pages(file, memoryview(b"".join(payloads[index] for index in sources)))
+
+
 def _write_new_pages(file: BinaryIO, content: memoryview) -> None:
     """Write to a hole of a file that all workers share.
 
@@ -175,28 +194,27 @@ def _write_new_pages(file: BinaryIO, content: memoryview) -> None:
 async def assemble_part(
     worker: Worker, target: PartTarget, part: ModelPart, sources: Mapping[int, PayloadSource]
 ) -> dict[int, bytes]:
-    """Write `part` of the model, the step and the direction's shards.
+    """Write `part` of the model and the direction's shards, from payloads in the step file.
 
-    A piece without a source is unchanged. The records of the direction's last stripe would seal
-    its shards, so they are returned instead, by shard index.
+    A piece without a source is unchanged. The direction's last stripe would seal its shards, so it
+    is returned instead, by shard index.
     """
     pieces, scratch = [worker.tiling.pieces[index] for index in part.piece_offsets], worker.scratch
-    payloads = await _fetch_payloads(worker, target.job_id, pieces, sources)
     layout = worker.network.get_layout(target.direction)
     encoding = get_row_encoding(target.direction.object_id) or "float32"
     first_tile = part.stripes.start * layout.data_count
     tiles = np.zeros((len(part.stripes) * layout.data_count, layout.chunk_size), np.uint8)
     with (
         scratch.models.open(target.base) as base_model,
-        get_job_path(scratch, target.job_id, "step").open("r+b") as step_file,
+        get_job_path(scratch, target.job_id, "step").open("rb", buffering=0) as step_file,
         get_job_path(scratch, target.job_id, "model").open("r+b") as model_file,
     ):
 
-        def write_piece(piece: Piece, content: memoryview, payload: memoryview | None) -> None:
-            if payload is not None:
-                record = sources[piece.index].record
-                step_file.seek(record.payload_offset)
-                _write_new_pages(step_file, payload)
+        def write_piece(piece: Piece, content: memoryview) -> None:
+            if source := sources.get(piece.index):
+                record = source.record
+                payload = os.pread(step_file.fileno(), record.payload_size, record.payload_offset)
+                _verify_payload(worker, piece, payload, source.digest, worker.network.server_index)
                 direction, encoded = _convert_payload(record, payload, piece.get_encoding(encoding))
                 tiles[piece.tile_index - first_tile, piece.get_byte_range(encoding)] = encoded
                 content = apply_record(record, direction, np.frombuffer(content, np.uint8)).data
@@ -207,7 +225,7 @@ async def assemble_part(
             start = model_file.seek(part.piece_offsets[run[0].index])
             content = base_model.read(start, start + (run[-1].stop - run[0].start) * item_size)
             for piece in run:
-                write_piece(piece, content[: piece.size * item_size], payloads.get(piece.index))
+                write_piece(piece, content[: piece.size * item_size])
                 content = content[piece.size * item_size :]
         for span in part.frozen_ranges:
             model_file.seek(span.start)
@@ -216,7 +234,7 @@ async def assemble_part(
 
 
 def _convert_payload(
-    record: StepRecord, payload: memoryview, encoding: Encoding
+    record: StepRecord, payload: bytes, encoding: Encoding
 ) -> tuple[NDArray[np.float32], NDArray[np.uint8]]:
     """Return the payload's direction, and its bytes in a row of `encoding`."""
     if record.bit_count <= 8:  # These codes fit in the int8 encoding unchanged.
@@ -248,6 +266,14 @@ def append_direction(
         )
 
 
+def _verify_payload(
+    worker: Worker, piece: Piece, payload: Buffer, digest: str, server_index: int
+) -> None:
+    if xxh3_128_hexdigest(payload) != digest:
+        name = worker.config.servers[server_index].name
+        raise UnavailableError(f"piece {piece.index} of the step is corrupt on {name}")
+
+
 async def _fetch_payloads(
     worker: Worker, job_id: str, pieces: Sequence[Piece], sources: Mapping[int, PayloadSource]
 ) -> dict[int, memoryview]:
@@ -267,9 +293,7 @@ async def _fetch_payloads(
         for piece, source in owned:
             size = source.record.payload_size
             payloads[piece.index], content = content[:size], content[size:]
-            if xxh3_128_hexdigest(payloads[piece.index]) != source.digest:
-                name = worker.config.servers[server_index].name
-                raise UnavailableError(f"piece {piece.index} of the step is corrupt on {name}")
+            _verify_payload(worker, piece, payloads[piece.index], source.digest, server_index)
 
     fetches = {index: fetch_from(index) for index in {source.server_index for _, source in changed}}
     required_count = len(fetches) - get_minority_count(network.table.server_count)

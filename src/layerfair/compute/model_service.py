@@ -1,7 +1,7 @@
 """One server's part in turning a round's coefficients into a durable model."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from layerfair._support.concurrency import gather_or_cancel
@@ -74,30 +74,39 @@ class ModelService:
         )
         # The pool's queue is FIFO, so this limit lets shards be encoded between the parts.
         slots = asyncio.Semaphore(self._pool.worker_count)
+        sources = {
+            index: PayloadSource(records[index], payload.digest, payload.server_index)
+            for index, payload in request.step.payloads.items()
+        }
+
+        async def gather_payloads(indexes: Sequence[int]) -> None:
+            async with slots:
+                selected = {index: sources[index] for index in indexes}
+                await self._pool.run(assembly.gather_payloads, request.job_id, selected)
+
+        groups = assembly.group_payloads(records)
+        gathers = {asyncio.create_task(gather_payloads(group)): group for group in groups}
+        step_starts = {task: records[group[0]].payload_offset for task, group in gathers.items()}
 
         async def write_part(part: ModelPart) -> dict[int, bytes]:
+            changes = {index: sources[index] for index in part.piece_offsets if index in sources}
+            last_offset = max((records[index].payload_offset for index in changes), default=-1)
+            for task, start in step_starts.items():
+                if start <= last_offset:
+                    await task
             async with slots:
-                sources = {
-                    index: PayloadSource(records[index], payload.digest, payload.server_index)
-                    for index in part.piece_offsets
-                    if (payload := request.step.payloads.get(index))
-                }
-                return await self._pool.run(assembly.assemble_part, target, part, sources)
+                return await self._pool.run(assembly.assemble_part, target, part, changes)
 
         writes = {asyncio.create_task(write_part(part)): part for part in self._parts}
         model_starts = {write: part.model_start for write, part in writes.items()}
-        step_starts = {
-            write: min(records[index].payload_offset for index in indexes)
-            for write, part in writes.items()
-            if (indexes := part.piece_offsets.keys() & records.keys())
-        }
         files = (
             PartialFile(model_path, request.objects.model, model_starts),
             PartialFile(step_path, request.objects.step, step_starts),
         )
         hashes = (file.hash_content() for file in files)
         stores = (file.store_shards(self._pool, network, shards) for file in files)
-        await gather_or_cancel([*writes, *hashes, *stores, self._seal_direction(target, writes)])
+        seal = self._seal_direction(target, writes)
+        await gather_or_cancel([*gathers, *writes, *hashes, *stores, seal])
         stored = [await asyncio.to_thread(file.move_to_cache, models) for file in files]
         return encode_json(AssembleResult(*stored))
 
