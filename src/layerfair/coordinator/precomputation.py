@@ -24,8 +24,13 @@ logger = logging.getLogger(__name__)
 # A pass reads every row, so it waits for a batch of new ones or for a pause in arrivals.
 _BATCH_ROWS = 96
 _IDLE_SECONDS = 10.0
-# Reading the rows costs as much as 200 new ones, so passes are larger until the close is near.
+# Reading the rows costs about as much as this many new ones.
+_READ_COST_ROWS = 100
+# So passes are larger until the close is near.
 _EARLY_BATCH_ROWS = 192
+# The last pass is timed to end at the close. It may start this early, since checks are periodic.
+_LAST_PASS_WINDOW_SECONDS = 0.5
+_LAST_BATCH_ROWS = 16
 _NEAR_CLOSE_SECONDS = 30.0
 _MIN_PRODUCTS = 2e10
 
@@ -66,6 +71,7 @@ class Precomputer:
     _task: asyncio.Task[None] | None = None
     _round_number: int = 0
     _update_count: int = 0
+    _new_count: int = 0
     _finished_at: float = 0.0
     _duration: float = 0.0
 
@@ -75,6 +81,7 @@ class Precomputer:
         checkpoint = await self.term.load_checkpoint(state.published)
         row_count = state.update_count + len(checkpoint.history)
         if row_count**2 * self.term.schema.coordinate_count >= _MIN_PRODUCTS:
+            self._new_count = self._count_new_updates(state)
             self._round_number, self._update_count = state.open_round.number, state.update_count
             self._task = asyncio.create_task(self._run_pass(state))
 
@@ -86,27 +93,33 @@ class Precomputer:
         if self._task:
             self._task.cancel()
 
-    def _is_pass_due(self, state: RoundState, open_seconds: float) -> bool:
-        if state.has_closed_round or (self._task and not self._task.done()):
-            return False
+    def _count_new_updates(self, state: RoundState) -> int:
         is_same_round = self._round_number == state.open_round.number
-        new_count = state.update_count - (self._update_count if is_same_round else 0)
-        is_idle = time.monotonic() - self._finished_at > _IDLE_SECONDS
-        remaining_seconds = state.settings.round_seconds - open_seconds
-        missing_count = state.settings.min_updates - state.update_count
+        return state.update_count - (self._update_count if is_same_round else 0)
+
+    def _estimate_duration(self, new_count: int) -> float:
+        return self._duration * (_READ_COST_ROWS + new_count) / (_READ_COST_ROWS + self._new_count)
+
+    def _is_pass_due(self, state: RoundState, open_seconds: float) -> bool:
+        new_count, settings = self._count_new_updates(state), state.settings
+        if state.has_closed_round or new_count <= 0 or (self._task and not self._task.done()):
+            return False
+        idle_seconds = time.monotonic() - self._finished_at
+        remaining_seconds = settings.round_seconds - open_seconds
+        missing_count = settings.min_updates - state.update_count
         if (
             remaining_seconds > _NEAR_CLOSE_SECONDS + 3 * self._duration
             or missing_count > _EARLY_BATCH_ROWS
         ):
             return new_count >= _EARLY_BATCH_ROWS
-        # A pass that is still running at the close delays it.
-        is_close_imminent = (
-            not state.settings.paused
-            and remaining_seconds < self._duration
-            and missing_count < _BATCH_ROWS
-            and (remaining_seconds > 0 or not is_idle)
-        )
-        return not is_close_imminent and new_count >= (1 if is_idle else _BATCH_ROWS)
+        seconds_per_update = min(open_seconds, idle_seconds + self._duration) / new_count
+        close_seconds = max(remaining_seconds, missing_count * seconds_per_update)
+        read_seconds = self._estimate_duration(0)
+        last_start = self._estimate_duration(new_count) + _LAST_PASS_WINDOW_SECONDS
+        if settings.paused or not self._duration or close_seconds > last_start + read_seconds:
+            return new_count >= (1 if idle_seconds > _IDLE_SECONDS else _BATCH_ROWS)
+        # A pass that has not even repaid its reading by the close delays it.
+        return read_seconds < close_seconds <= last_start and new_count >= _LAST_BATCH_ROWS
 
     async def _run_pass(self, state: RoundState) -> None:
         started_at = time.monotonic()
