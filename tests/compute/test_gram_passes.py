@@ -15,11 +15,16 @@ from layerfair import Client, FairAggregator, MemberUpdate
 from layerfair.compute import messages
 from layerfair.compute.gram_driver import GramMemory, split_passes
 from layerfair.compute.gram_service import GramService
+from layerfair.compute.gram_task import GramRows, get_block_width
 from layerfair.compute.growing_gram import GrowingGram, count_new_entries, narrow_entries
+from layerfair.compute.piece_rows import RowGroup
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerTable
 from layerfair.storage.scratch import Scratch
+from layerfair.tensors import build_schema
 from layerfair.tensors.quantization import round_values
+from layerfair.tensors.sketches import get_signs, plan_sketch_widths, sketch_rows
+from layerfair.tensors.tiles import get_tiling
 
 
 @pytest.mark.parametrize("late_scale", [1, 2.0**70])
@@ -49,6 +54,26 @@ def test_partial_sums_of_a_pass_take_at_most_400_megabytes(kept_count, layer_cou
     assert counts[-1] == 5000
     for start, stop in pairwise([kept_count, *counts]):
         assert 0 <= 4 * layer_count * count_new_entries(start, stop) <= 4e8
+
+
+@pytest.mark.parametrize("row_count", [256, 1024, 5100])
+def test_every_planned_sketch_is_narrow_and_can_be_multiplied(row_count):
+    sizes = (65_535, 65_536, 330_000, 1_000_000)
+    schema = build_schema({f"layer{i}.weight": np.zeros(n, "f4") for i, n in enumerate(sizes)})
+    widths = plan_sketch_widths(schema, (4,) * len(sizes), row_count)
+    assert [bool(width) for width in widths] == [False, True, True, True]
+    pieces, generator = get_tiling(schema).pieces, np.random.default_rng(0)
+    for index, width in enumerate(widths[1:], 1):
+        own_pieces = [piece for piece in pieces if piece.tensor.layer_index == index]
+        column_count = sum(min(width, piece.size) for piece in own_pieces)
+        assert 32_000 < column_count < (130_000 if row_count <= 1024 else 50_000)
+        piece = max(own_pieces, key=lambda piece: piece.size)
+        rows = generator.standard_normal((3, piece.size), np.float32)
+        gram = GramRows(np.zeros((3, get_block_width(3, 3, width)), np.float32), 3, width)
+        gram.add_piece(piece, [RowGroup(np.arange(3), rows.view(np.uint8), 0, "float32")])
+        sketches = sketch_rows(rows, get_signs(piece), width).astype(np.float64)
+        expected = [*(sketches @ sketches.T)[np.tril_indices(3)], *(rows**2).sum(axis=1)]
+        np.testing.assert_allclose(gram.pack_entries(), expected, rtol=1e-5, atol=0.01)
 
 
 async def test_server_that_rejoins_and_owns_no_layer_receives_the_session():

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from layerfair.aggregation import accumulate_gram
-from layerfair.aggregation.kernels import widen_block
+from layerfair.aggregation.kernels import MAX_BLOCK_COLUMNS, widen_block
 from layerfair.aggregation.packed_matrix import Entries
 from layerfair.compute.growing_gram import narrow_entries
 from layerfair.compute.piece_rows import Matrix, RowGroup
@@ -52,11 +52,13 @@ class GramRows:
 
     def flush_block(self) -> None:
         block, self._column_count = self._block[:, : self._column_count], 0
-        values = widen_block(block, is_sketch=bool(self._sketch_width))
-        if len(self._entries) == len(block):
-            accumulate_gram(self._entries, values)
-        else:
-            self._entries += values[: len(self._entries)] @ values[len(self._entries) :].T
+        for start in range(0, block.shape[1], MAX_BLOCK_COLUMNS):
+            columns = block[:, start : start + MAX_BLOCK_COLUMNS]
+            values = widen_block(columns, is_sketch=bool(self._sketch_width))
+            if len(self._entries) == len(block):
+                accumulate_gram(self._entries, values)
+            else:
+                self._entries += values[: len(self._entries)] @ values[len(self._entries) :].T
 
     def pack_entries(self) -> Entries:
         """Return this part of the vector that `GrowingGram.replace_rows` takes."""

@@ -19,9 +19,9 @@ from layerfair.tensors.tiles import Piece, get_tiling
 # With fewer rows, or a smaller ratio of size to width, the exact matrix costs less than the passes.
 _MIN_ROW_COUNT = 64
 _MIN_COMPRESSION = 4
-# From this many rows on, float32 products alone repay the passes, since exact ones are float64.
-_MIN_UNCOMPRESSED_ROW_COUNT = 256
-# Products cost rows² x width and a pass rows x size, so more rows get more passes, not more columns.
+# From this many rows on, the passes cost so little beside the products that half that ratio pays.
+_MIN_LOW_COMPRESSION_ROW_COUNT = 256
+# Products cost rows² x width and a pass rows x size, so more rows get more passes, not columns.
 _MIN_LAYER_WIDTH = 32768
 # This width usually saves the third pass, and with up to this many rows costs less than that pass.
 _TWO_PASS_WIDTH = 110_000
@@ -47,7 +47,7 @@ def plan_sketch_widths(
     """
     if row_count < _MIN_ROW_COUNT:
         return (0,) * len(schema.layers)
-    min_compression = _MIN_COMPRESSION if row_count < _MIN_UNCOMPRESSED_ROW_COUNT else 1
+    min_compression = _MIN_COMPRESSION / (1 if row_count < _MIN_LOW_COMPRESSION_ROW_COUNT else 2)
     piece_size = max((piece.size for piece in get_tiling(schema).pieces), default=0)
 
     def plan_width(layer: Layer, bit_count: int) -> int:
