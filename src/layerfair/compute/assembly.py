@@ -254,11 +254,11 @@ def _store_direction(
     size = (layout.stripe_count - 1 - stripes.start) * layout.record_size
     leading = {index: records[:size] for index, records in shards.items()}
     append_direction(worker.network.local, target, stripes.start, leading)
-    return {index: records[size:] for index, records in shards.items() if len(records) > size}
+    return {i: bytes(records[size:]) for i, records in shards.items() if len(records) > size}
 
 
 def append_direction(
-    store: ShardStore, target: PartTarget, first_stripe: int, shards: Mapping[int, bytes]
+    store: ShardStore, target: PartTarget, first_stripe: int, shards: Mapping[int, Buffer]
 ) -> None:
     for index in target.shard_indexes:
         store.append(
