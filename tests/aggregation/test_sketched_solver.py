@@ -41,7 +41,7 @@ class RecordingEncodings(Encodings):
 @pytest.fixture
 def sketch_widths(monkeypatch):
     """Force sketches, and list the widths of every computation of the Gram matrices."""
-    for name, value in FORCED_SKETCHES.items():
+    for name, value in (FORCED_SKETCHES | {"tensors.sketches._MIN_LAYER_WIDTH": 2048}).items():
         monkeypatch.setattr(f"layerfair.{name}", value)
     calls, compute_grams = [], RowMatrix.compute_grams
 
