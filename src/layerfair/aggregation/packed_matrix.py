@@ -172,7 +172,7 @@ class PackedMatrix:
         weights = np.bincount(self.slots, vector * self.scales, self._slot_count)
         products = np.zeros(self._slot_count)
         kernel = self.float32_kernel if self.entries.dtype == np.float32 else multiply_strips
-        kernel(self.entries, weights, products)
+        kernel(self.entries, np.asarray(weights, np.float64), products)
         stored_products = products[self.slots] - self._stored_diagonal * weights[self.slots]
         return np.asarray(stored_products * self.scales + self.left @ (vector @ self.right))
 
