@@ -13,6 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import expit, log_softmax, softmax
 
+from layerfair.tensors.overshoot import (
+    MEASURED_STEP_COUNT,
+    compute_output_change,
+    compute_update_factors,
+)
+
 Float32Array = NDArray[np.float32]
 IndexArray = NDArray[np.int64]
 Optimizer = Literal["sgd", "adamw"]
@@ -103,7 +109,7 @@ class Network:
         """Train from `parameters` for each member and return trained minus base parameters.
 
         Where `sends_gradient` is true, the result is the negated sum of the gradients, scaled to
-        the norm of that change. With SGD the two are equal.
+        the norm of that change, with `compute_update_factors`. With SGD the two are equal.
         `features` has shape (members, steps, batch, features), `labels` (members, steps, batch).
         """
         deltas = np.empty((len(features), len(parameters)), np.float32)
@@ -117,11 +123,22 @@ class Network:
                 self._run_sgd(*arguments)
                 deltas[chunk] -= parameters
                 continue
-            descents = self._run_adamw(*arguments)
+            descents, step_norms = self._run_adamw(*arguments)
             deltas[chunk] -= parameters
             norms, descent_norms = np.linalg.norm([deltas[chunk], descents], axis=2, keepdims=True)
             is_replaced = sends_gradient[chunk, None] & (descent_norms > 0)
-            np.divide(descents * norms, descent_norms, out=deltas[chunk], where=is_replaced)
+            np.divide(descents * norms, descent_norms, out=descents, where=is_replaced)
+            cosines = (
+                np.einsum("ij,ij->i", descents, deltas[chunk])
+                / np.where(norms, norms**2, 1).ravel()
+            )
+            matrices = (layer[:, :-1].transpose(0, 2, 1) for layer in self._split_layers(descents))
+            output_changes = np.max([compute_output_change(matrix) for matrix in matrices], axis=0)
+            factors = np.array(
+                compute_update_factors(cosines, output_changes, step_norms), np.float32
+            )[..., None]
+            updates = factors[0] * descents + factors[1] * deltas[chunk]
+            np.copyto(deltas[chunk], updates, where=is_replaced)
         return deltas
 
     def _run_sgd(
@@ -133,20 +150,26 @@ class Network:
 
     def _run_adamw(
         self, parameters: Float32Array, features: Float32Array, labels: IndexArray, rate: float
-    ) -> Float32Array:
-        """Return the negated gradient sum. Uses PyTorch's defaults, and moments that start at 0."""
+    ) -> tuple[Float32Array, Float32Array]:
+        """Return the negated gradient sum, and the norms of the first steps' gradients.
+
+        Uses PyTorch's defaults, and moments that start at 0.
+        """
+        step_norms = np.zeros((len(features), MEASURED_STEP_COUNT), np.float32)
         total, descent, first_moment, second_moment = np.zeros((4, *parameters.shape), np.float32)
         layers, targets = self._split_layers(parameters), self._split_layers(descent)
         for step in range(features.shape[1]):
             descent[:] = 0
             self._subtract_gradient(layers, targets, features[:, step], labels[:, step], 1)
             total += descent
+            if step < MEASURED_STEP_COUNT:
+                step_norms[:, step] = np.linalg.norm(descent, axis=1)
             # These weights include the bias correction.
             first_moment += 0.1 / (1 - 0.9 ** (step + 1)) * (descent - first_moment)
             second_moment += 0.001 / (1 - 0.999 ** (step + 1)) * (descent**2 - second_moment)
             parameters *= 1 - 0.01 * rate
             parameters += rate * first_moment / (np.sqrt(second_moment) + 1e-8)
-        return np.asarray(total)
+        return np.asarray(total), step_norms
 
     def _split_layers(self, parameters: Float32Array) -> list[Float32Array]:
         """Return views of shape (members, inputs + 1, outputs) into `parameters`."""

@@ -1,13 +1,14 @@
 """The gradient update: the negated sum of gradients, at the norm of the change in the weights."""
 
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from layerfair.protocol.update_direction import UpdateDirection
+from layerfair.tensors.overshoot import compute_output_change, compute_update_factors
 
 
 class Delta(dict[str, NDArray[Any]]):
@@ -37,6 +38,31 @@ def scale_gradient_sums(gradient_sums: Collection[NDArray[Any]], change_norm: fl
     for gradient_sum in gradient_sums:
         gradient_sum *= -change_norm / gradient_norm
     return True
+
+
+def limit_overshoot(
+    updates: Collection[NDArray[Any]],
+    iterate_changes: Callable[[], Iterator[NDArray[Any]]],
+    change_norm: float,
+    step_norms: ArrayLike,
+) -> None:
+    """Apply `compute_update_factors` in place to the result of `scale_gradient_sums`.
+
+    `iterate_changes` yields the weight change for each of the runs of `updates`.
+    """
+    matrices = (update.reshape(len(update), -1) for update in updates if update.ndim > 1)
+    output_change = max((float(compute_output_change(matrix)) for matrix in matrices), default=0.0)
+    runs = [run for update in updates for run in split_into_runs(update)]
+    product = math.fsum(map(np.dot, runs, iterate_changes()))
+    factors = compute_update_factors(product / change_norm**2, output_change, step_norms)
+    gradient_factor, change_factor = map(float, factors)
+    if gradient_factor < 1:
+        changes = iterate_changes()
+        for run in runs:
+            change = next(changes)
+            run *= gradient_factor
+            run += np.multiply(change, change_factor, out=change)
+            del change  # The next one would double the memory.
 
 
 def compute_norm(arrays: Iterable[NDArray[Any]]) -> float:

@@ -8,6 +8,7 @@ import threading
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from itertools import zip_longest
 from typing import Any, cast
 
 import numpy as np
@@ -18,8 +19,14 @@ from torch.optim.optimizer import Optimizer
 from layerfair.client.buffers import allocate_buffer
 from layerfair.client.update_builder import CHECKPOINT_HINT, Arrays, NoGradientError
 from layerfair.tensors import Weights
-from layerfair.tensors.gradients import compute_norm, scale_gradient_sums, split_into_runs
+from layerfair.tensors.gradients import (
+    compute_norm,
+    limit_overshoot,
+    scale_gradient_sums,
+    split_into_runs,
+)
 from layerfair.tensors.load_rounding import remove_load_rounding
+from layerfair.tensors.overshoot import MEASURED_STEP_COUNT
 from layerfair.torch.checksums import compute_checksum
 from layerfair.torch.known_steps import (
     CONSENT_ATTRIBUTE,
@@ -48,6 +55,7 @@ class _ParameterRecord:
         self.parameter, self.dtype, self.device = parameter, parameter.dtype, parameter.device
         self.gradient_sum, self.detector = gradient_sum, detector
         self.peak_rates: dict[type, float] = {}  # By algorithm, of the steps that were applied.
+        self.step_norms: list[torch.Tensor] = []  # Of the first steps' gradients.
 
 
 class _TrainedTensor:
@@ -77,12 +85,12 @@ class _TrainedTensor:
         unrounded = view_as_tensor(remove_load_rounding(trained, base))
         return not torch.equal(self.base.to(unrounded.dtype), unrounded)
 
-    def compute_change_norm(self, dtype: torch.dtype) -> float:
-        """Return the norm of the change in a parameter of `dtype`, without rounding on load."""
+    def iterate_change(self, dtype: torch.dtype) -> Iterator[NDArray[Any]]:
+        """Yield the runs of the change in a parameter of `dtype`, without rounding on load."""
         arrays = (convert_to_array(self.name, t.to(dtype)) for t in (self.trained, self.base))
         working_dtype = np.float64 if dtype == torch.float64 else np.float32
         runs = zip(*map(split_into_runs, arrays), strict=True)
-        return compute_norm(np.subtract(new, old, dtype=working_dtype) for new, old in runs)
+        return (np.subtract(new, old, dtype=working_dtype) for new, old in runs)
 
 
 class GradientRecorder:
@@ -192,13 +200,14 @@ class GradientRecorder:
             )
         if self._has_failed_step or self._records_in_step:  # Writes after it went unobserved.
             raise NoGradientError("an optimizer step raised an exception")
-        matches = {}
+        matches, matched_names = {}, {}
         change_norms: dict[_ParameterRecord, float] = {}  # A tied parameter counts once.
         for name in base:
             tensor = _TrainedTensor(name, base[name], trained[name])
             if records := self._find_records(tensor):
                 matches[name] = first = records[0]
-                norm = tensor.compute_change_norm(first.dtype)
+                matched_names[first] = name
+                norm = compute_norm(tensor.iterate_change(first.dtype))
                 if norm and not all(r.gradient_sum.equal(first.gradient_sum) for r in records[1:]):
                     raise NoGradientError("several parameters have the values of {!r}", name)
                 change_norms |= dict.fromkeys(records, 0.0) | {first: norm}
@@ -216,8 +225,18 @@ class GradientRecorder:
         records = [record for record, norm in change_norms.items() if norm != 0]
         _normalize_rates(records)
         sums = {record: record.gradient_sum.numpy(force=True) for record in records}
-        if sums and not scale_gradient_sums(sums.values(), math.hypot(*change_norms.values())):
+        if not sums:
+            return {}
+        if not scale_gradient_sums(sums.values(), norm := math.hypot(*change_norms.values())):
             raise NoGradientError("the gradients' sum is zero, or the training is not finite")
+
+        def iterate_changes() -> Iterator[NDArray[Any]]:
+            for record in records:
+                name = matched_names[record]
+                tensor = _TrainedTensor(name, base[name], trained[name])
+                yield from tensor.iterate_change(record.dtype)
+
+        limit_overshoot(sums.values(), iterate_changes, norm, _compute_step_norms(records))
         return {name: sums[record] for name, record in matches.items() if record in sums}
 
     def _find_records(self, tensor: _TrainedTensor) -> list[_ParameterRecord]:
@@ -302,9 +321,21 @@ def _add_gradients(
         for record in records:
             record.detector.is_modified = True
         return
+    for record, gradient in zip(records, gradients, strict=True):
+        if len(record.step_norms) < MEASURED_STEP_COUNT:
+            values = gradient.coalesce().values() if gradient.is_sparse else gradient
+            dtype = torch.promote_types(values.dtype, torch.float32)
+            norm = torch.linalg.vector_norm(values, dtype=dtype)
+            record.step_norms.append(norm * abs(factor / rate))
     if (decay := group.get("weight_decay")) and has_l2_penalty(optimizer, group):
         parameters = [record.parameter.detach() for record in records]
         torch._foreach_add_(sums, parameters, alpha=rate * float(decay))
+
+
+def _compute_step_norms(records: Iterable[_ParameterRecord]) -> list[float]:
+    """Return the norms of the first steps' gradients, over all `records`."""
+    steps = zip_longest(*(map(float, record.step_norms) for record in records), fillvalue=0.0)
+    return [math.hypot(*norms) for norms in steps]
 
 
 def _normalize_rates(records: Collection[_ParameterRecord]) -> None:
