@@ -97,7 +97,10 @@ ANOMALIES = [
     ("P5.release_source", edit_reports("release", lambda r: r.update(origin="backup"))),
     (
         "P5.release_source",
-        edit_reports("release", lambda r: r.update(origin="rollback", candidate_number=None)),
+        # Release 2 can be a single version, but not version 1.
+        edit_reports(
+            "release", lambda r: r.update(origin="rollback", candidate_number=None, version=1)
+        ),
     ),
     ("P5.release_accuracy", report_another_release),
     (
