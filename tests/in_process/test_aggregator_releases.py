@@ -247,3 +247,69 @@ def test_update_of_a_discarded_version_is_rejected_after_many_restores():
         aggregator.aggregate([], restore_version=version)
     result = aggregator.aggregate([MemberUpdate("b", {"w": np.ones(1)}, 0.5, 100, base_version=2)])
     assert "was discarded" in result.rejections["b"]
+
+
+@pytest.mark.parametrize("member_count", [1, 2, 5, 40])
+def test_first_candidate_that_is_worse_than_the_initial_model_is_not_released(member_count):
+    aggregator = FairAggregator({"w": np.zeros(1)}, strategy="average")
+
+    def evaluate(_, weights):
+        """Version 10, the first candidate, overshoots."""
+        return Evaluation(1.5 if round(weights[0]) == 10 else 0.99 ** weights[0], None, 100)
+
+    while aggregator.releases.current is None and aggregator.version < 13:
+        run_paired_round(aggregator, range(member_count), lambda *_: np.ones(1), evaluate)
+    assert aggregator.releases.current.version == 9
+
+
+def test_one_member_cannot_delay_the_first_release_with_a_high_loss():
+    aggregator = FairAggregator({"w": np.zeros(1)}, strategy="average")
+
+    def evaluate(index, weights):
+        return Evaluation(
+            1e3 if round(weights[0]) == 10 and not index else 0.9 ** weights[0], None, 100
+        )
+
+    for _ in range(11):
+        run_paired_round(aggregator, range(3), lambda *_: np.ones(1), evaluate)
+    assert aggregator.releases.current.version == 10
+
+
+@pytest.mark.parametrize("declining_count", [1, 10])
+def test_lasting_decline_of_most_members_returns_to_the_release_repeatedly(declining_count):
+    aggregator = FairAggregator({"w": np.zeros(1)}, strategy="average")
+
+    def evaluate(index, weights):
+        rise = 0.002 * max(0, weights[0] - 10) * (index < declining_count)
+        return Evaluation(0.2 + 0.9 ** min(weights[0], 10) + rise, None, 100)
+
+    results = [
+        run_paired_round(aggregator, range(10), lambda *_: np.ones(1), evaluate) for _ in range(600)
+    ]
+    reasons = [result.restore_reason for result in results if result.restore_reason]
+    if declining_count == 1:
+        assert not reasons
+    else:
+        assert sum("worse than release" in reason for reason in reasons) >= 3
+        assert max(result.weights["w"][0] for result in results) < 200
+
+
+def test_release_follows_training_after_a_shift_and_then_returns_to_the_interval():
+    aggregator, generator = FairAggregator({"w": np.zeros(1)}), np.random.default_rng(0)
+    numbers, lags = [], []
+
+    def get_error(weights):
+        return weights - (1.0 if aggregator.version < 40 else 4.0)
+
+    for round_number in range(1, 121):
+        run_paired_round(
+            aggregator,
+            generator.choice(20, 10, replace=False),
+            lambda _, weights: np.clip(-0.3 * get_error(weights), -0.1, 0.1),
+            lambda _, weights: Evaluation(0.1 + get_error(weights)[0] ** 2, None, 100),
+        )
+        if 44 <= round_number <= 50:
+            lags.append(aggregator.version - aggregator.releases.current.version)
+        numbers.append(aggregator.releases.record.opened_version)
+    assert max(lags) <= 2
+    assert len(set(numbers[80:])) <= 5

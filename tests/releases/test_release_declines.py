@@ -59,3 +59,13 @@ def test_candidate_stays_open_during_frequent_restores(driver, cluster):
         assert put_pair(member, notice, 0.9, None).status == 204
     wait_until(lambda: driver.get_status()["current"])
     assert driver.fetch_release().digest == good.digest
+
+
+def test_first_candidate_that_is_worse_than_the_initial_model_loses(driver):
+    report = driver.decide_candidate(0.1)
+    assert report["outcome"] == "lost"
+    assert "initial model" in report["reason"]
+    good = driver.versions[report["version"]]
+    driver.complete_round()
+    assert driver.decide_candidate()["outcome"] == "won"
+    assert driver.fetch_release() == good

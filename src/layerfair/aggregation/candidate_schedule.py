@@ -19,6 +19,22 @@ class CandidateSchedule:
     checked_version: int | None = None
     # The newest `proposed_version` that lost, and was not merely delayed.
     lost_version: int | None = None
+    # Whether the last candidate was worse than the initial model, so that the good version follows.
+    is_good_version_due: bool = False
+    # That field of the last `ReleaseDecision`. It persists through an unscheduled candidate.
+    has_data_shifted: bool = False
+    # After a shift, the latest version becomes a candidate without delay, up to this version.
+    shift_end_version: int = 0
+
+    @property
+    def is_shift_confirmed(self) -> bool:
+        """Whether the last candidate was opened before `shift_end_version`."""
+        return self.start_version < self.shift_end_version
+
+    def is_following_shift(self, candidate_version: int) -> bool:
+        """Return whether the last candidate was opened out of schedule, after a shift."""
+        is_unscheduled = candidate_version > self.start_version
+        return self.is_shift_confirmed or (self.has_data_shifted and is_unscheduled)
 
     def is_due(self, version: int, interval: int) -> bool:
         return version - self.start_version >= interval
@@ -40,6 +56,18 @@ def choose_candidate_version(
     Call this while no candidate is open. After None, a due candidate is the moving average.
     """
     good_version = state.guard.last_good_version
+    if schedule.is_good_version_due and not has_release:
+        return good_version, CandidateSchedule(state.version, proposed_version=good_version)
+    # A shift keeps the losses doubled beyond the unscheduled candidate, unlike one broken version.
+    is_lasting = state.guard.has_loss_doubled and good_version == schedule.checked_version
+    if has_release and schedule.has_data_shifted and is_lasting:
+        end_version = state.version + interval
+        schedule = replace(schedule, has_data_shifted=False, shift_end_version=end_version)
+    if has_release and state.version < schedule.shift_end_version:
+        # The moving average still holds versions from before the shift.
+        return state.version, replace(
+            schedule, start_version=state.version, checked_version=good_version
+        )
     if has_release and state.guard.has_loss_doubled and good_version != schedule.checked_version:
         return state.version, replace(schedule, checked_version=good_version)
     # The guard may replace a good version after `RECENT_ROUND_COUNT` rises, so before the first

@@ -14,7 +14,7 @@ from layerfair.aggregation.paired_comparison import (
     estimate_gain,
     list_compared_metrics,
 )
-from layerfair.aggregation.records import FloatArray
+from layerfair.aggregation.records import EvaluationSummary, FloatArray, MemberLoss
 
 # The share of a clear change that members without the deciding metric may lose on average.
 _TOLERATED_SHARE = 0.2
@@ -97,6 +97,33 @@ def has_declined(
     return is_group_harmed(deciding, 0.0, outlier_limit, 0.0) and is_group_harmed(
         collect_score_pairs(evaluations, "loss"), 0.0, outlier_limit
     )
+
+
+def is_worse_than_initial(
+    evaluations: Mapping[str, PairedEvaluation],
+    earlier_losses: Mapping[str, MemberLoss],
+    outlier_limit: int,
+) -> bool:
+    """Return whether the candidate's losses exceed the members' first ones by a tenth.
+
+    Class weights can raise the reported loss from its first value, so a higher AUC or balanced
+    accuracy than on the guard's good version excuses that.
+    """
+    pairs, score_gains = {}, []
+    for member_id, pair in evaluations.items():
+        if (earlier := earlier_losses.get(member_id)) is None:
+            continue
+        candidate = pair.candidate
+        initial = EvaluationSummary(earlier.first, None, candidate.sample_count)
+        pairs[member_id] = PairedEvaluation(candidate, initial)
+        score = candidate.balanced_accuracy if candidate.auc is None else candidate.auc
+        if score is not None and earlier.good_score is not None:
+            score_gains.append(score - earlier.good_score)
+    if len(score_gains) > outlier_limit and np.median(score_gains) > 0:
+        return False
+    losses = collect_score_pairs(pairs, "loss")
+    tolerated_count = min(outlier_limit, (len(losses.member_ids) - 1) // 2)
+    return bool(losses.member_ids) and is_group_harmed(losses, 0.0, tolerated_count)
 
 
 def _estimate_noise(pairs: ScorePairs) -> FloatArray:

@@ -20,8 +20,7 @@ from layerfair.protocol.primary_metric import count_required_members, list_prefe
 Metric = str
 # The worst-off members: twice the tenth that reports show, because their ranking is noisy.
 _WORST_OFF_SHARE = 0.2
-# A member that has missed more candidates no longer delays releases. With the defaults, its
-# history expires after the same 800 rounds.
+# A member that has missed more candidates no longer delays releases.
 MAX_MISSED_COUNT = 80
 # A member that has missed this many candidates is presumed to have lost half of what it will lose.
 _HALF_COST_MISSED_COUNT = 2

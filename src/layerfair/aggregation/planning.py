@@ -14,7 +14,7 @@ from layerfair.aggregation.policies.history import (
     select_stored_members,
 )
 from layerfair.aggregation.policies.layer_scales import compute_layer_scales
-from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, Reports
+from layerfair.aggregation.policies.losses import Reports
 from layerfair.aggregation.policies.norms import (
     confirm_steps,
     record_peak_norm,
@@ -23,6 +23,7 @@ from layerfair.aggregation.policies.norms import (
 from layerfair.aggregation.policies.regression import (
     check_latest_version,
     discard_versions,
+    is_decline_repeated,
 )
 from layerfair.aggregation.policies.stand_in import admit_stand_in, report_stand_in
 from layerfair.aggregation.policies.step_size import (
@@ -63,8 +64,7 @@ def plan_round(
             updates.append(update)
 
     reports = _collect_reports(state, updates, inputs)
-    if state.guard.restore_count and state.guard.rise_count >= RECENT_ROUND_COUNT:
-        # The same decline has already followed a restore, so another would only repeat it.
+    if is_decline_repeated(state.guard):
         inputs = replace(inputs, restore_release=None)
     state, regression = confirm_steps(settings, state)
     # These norms refuted a lone member's step. Without them, it could repeat that step.
@@ -83,7 +83,7 @@ def plan_round(
     elif release := inputs.restore_release:
         base_version, restored_release = release.version, release.number
         restore_reason = (
-            f"consecutive candidates were clearly worse than release {release.number} on the same "
+            f"candidates were repeatedly worse than release {release.number} on the same "
             "rows; the weights of that release were restored"
         )
     elif regression:

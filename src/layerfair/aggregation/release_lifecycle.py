@@ -8,6 +8,7 @@ from dataclasses import dataclass, field, replace
 from typing import Self, TypeVar
 
 from layerfair.aggregation.candidate_schedule import CandidateSchedule
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.releases import (
     ReleaseDecision,
     ReleaseState,
@@ -53,6 +54,10 @@ class ReleaseLifecycle:
     def allows_candidate(self, version: int) -> bool:
         """Return whether `version` is later than any restore of the release that was requested."""
         return (self.restore_round or 0) < version
+
+    def is_proposed_by_guard(self, candidate_version: int) -> bool:
+        """Return whether the regression guard has already compared the candidate's losses."""
+        return candidate_version == self.schedule.proposed_version
 
     def record_candidate(self, latest_version: int, schedule: CandidateSchedule) -> Self:
         """Record that a candidate has opened, for which `schedule` accounts."""
@@ -123,11 +128,24 @@ def _apply_decision(
         lifecycle = replace(lifecycle, decided_version=event.latest_version)
     if (
         event.decision.outcome == "lost"
-        and event.candidate_version == lifecycle.schedule.proposed_version
+        and lifecycle.is_proposed_by_guard(event.candidate_version)
         and _count_delays(event.state) <= _count_delays(previous)
     ):
         schedule = replace(lifecycle.schedule, lost_version=event.candidate_version)
         lifecycle = replace(lifecycle, schedule=schedule)
+    schedule = lifecycle.schedule
+    was_shifted = schedule.has_data_shifted and schedule.is_following_shift(event.candidate_version)
+    schedule = replace(
+        schedule,
+        is_good_version_due=event.decision.is_worse_than_initial,
+        has_data_shifted=event.decision.has_data_shifted or was_shifted,
+    )
+    is_released = event.decision.outcome == "won" and event.state.winner is None
+    # Under a lasting drift, the release's scores keep falling, and wins would never end.
+    if is_released and schedule.is_shift_confirmed and not event.decision.has_data_shifted:
+        end_version = event.latest_version + RECENT_ROUND_COUNT // 2
+        schedule = replace(schedule, shift_end_version=max(schedule.shift_end_version, end_version))
+    lifecycle = replace(lifecycle, schedule=schedule)
     if not event.decision.should_restore:
         return lifecycle, event.state
     if event.restore_round is None:

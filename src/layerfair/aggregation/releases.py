@@ -15,6 +15,7 @@ from layerfair.aggregation.member_harm import (
     has_declined,
     is_group_harmed,
     is_rare_class_tradeoff,
+    is_worse_than_initial,
     list_failing_members,
     list_harmed_members,
     list_uncompared_groups,
@@ -26,6 +27,7 @@ from layerfair.aggregation.paired_comparison import (
     Metric,
     ScorePairs,
     Winner,
+    collect_score_pairs,
     compute_clear_change,
     compute_reported_gains,
     convert_absent_members,
@@ -41,7 +43,9 @@ from layerfair.aggregation.paired_comparison import (
 )
 from layerfair.aggregation.paired_comparison import PairedEvaluation as PairedEvaluation
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
-from layerfair.aggregation.ranks import compute_outlier_limit
+from layerfair.aggregation.policies.regression import MAX_DECLINED_ROUND_COUNT
+from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median
+from layerfair.aggregation.records import MemberLoss
 from layerfair.protocol.primary_metric import DEFAULT_PRIMARY_METRIC, is_ranking_metric
 
 Outcome = Literal["won", "lost", "undecided"]
@@ -64,6 +68,8 @@ class ReleaseState:
     decline_count: int = 0
     # Whether training has already been restored from the current release.
     has_restored: bool = False
+    # The rounds whose candidates had any decline, since the current release or the last return.
+    declined_round_count: int = 0
     # The metric of `members` and `absence_cost`.
     metric: Metric | None = None
     members: dict[str, MemberScore] = field(default_factory=dict)
@@ -95,6 +101,10 @@ class ReleaseDecision:
     missing_member_ids: tuple[str, ...] = ()
     # Whether the next round must restore training from the current release.
     should_restore: bool = False
+    # Whether it would have been the first release, but is worse than the initial model.
+    is_worse_than_initial: bool = False
+    # Whether the release's own scores have clearly fallen, which only new data can cause.
+    has_data_shifted: bool = False
 
 
 class _Result(NamedTuple):
@@ -116,7 +126,14 @@ def have_releases_stalled(version: int, decided_version: int, interval: int) -> 
 
 def reset_comparisons(state: ReleaseState) -> ReleaseState:
     """Return the state after a release or a rollback."""
-    return replace(state, decline_count=0, has_restored=False, delayed_count=0, harm_delay_count=0)
+    return replace(
+        state,
+        decline_count=0,
+        declined_round_count=0,
+        has_restored=False,
+        delayed_count=0,
+        harm_delay_count=0,
+    )
 
 
 def release_winner(state: ReleaseState) -> ReleaseState:
@@ -167,12 +184,16 @@ def decide_candidate(
     active_count: int,
     is_automatic: bool = True,
     primary_metric: Metric = DEFAULT_PRIMARY_METRIC,
+    earlier_losses: Mapping[str, MemberLoss] | None = None,
+    is_following_shift: bool = False,
 ) -> tuple[ReleaseDecision, ReleaseState] | None:
     """Return the decision on the open candidate and the next state, or None to keep waiting.
 
     `member_ids` are the enrolled members, of which `active_count` have recently trained. `age` is
     the number of versions published since members could first download the candidate. Unless
-    `is_automatic`, the caller must call `release_winner` when it releases a winner.
+    `is_automatic`, the caller must call `release_winner` when it releases a winner. Without a
+    release, the candidate is compared with `earlier_losses`, which are `AggregatorState.losses`.
+    `is_following_shift` is that of the `CandidateSchedule`.
     """
     missing_ids = tuple(sorted(set(member_ids) - evaluations.keys()))
     age -= 1  # Members may learn of a candidate only with the next version.
@@ -190,26 +211,55 @@ def decide_candidate(
         if missing_ids and age < max(interval, min(2 * quorum, RECENT_ROUND_COUNT)):
             return None
         return ReleaseDecision("undecided", "too few members evaluated it", missing_ids), state
-    state = _count_missed_candidate(state, member_ids, evaluations)
+    if not has_release and is_worse_than_initial(measured, earlier_losses or {}, outlier_limit):
+        reason = "its loss is higher than the initial model's"
+        return ReleaseDecision("lost", reason, missing_ids, is_worse_than_initial=True), state
+    can_follow_shift = has_release and is_automatic
+    has_shifted = can_follow_shift and _has_data_shifted(state, measured, outlier_limit)
+    if not is_following_shift:  # Otherwise a missed candidate is no absence of a whole interval.
+        state = _count_missed_candidate(state, member_ids, evaluations)
     result, state = _compare_models(
         state, measured, has_release, outlier_limit, quorum, primary_metric
     )
     # A close result waits for returning members, until just before the next candidate is due.
     min_age = interval / 2 if result.is_clear or result.is_strong else interval - 2
     is_certain = result.is_clear and 2 * len(measured) > active_count
-    if missing_ids and age < min_age and not is_certain:
+    if missing_ids and age < min_age and not (is_certain or has_shifted or is_following_shift):
         return None
+    outcome: Outcome = "won" if result.has_won else "lost"
+    decision = ReleaseDecision(outcome, result.reason, missing_ids, has_data_shifted=has_shifted)
     if result.has_won:
         state = release_winner(state) if is_automatic else state
-        return ReleaseDecision("won", result.reason, missing_ids), reset_comparisons(state)
+        return decision, reset_comparisons(state)
+    if is_following_shift:  # The first steps on new data can be worse than the outdated release.
+        return decision, state
     decline_count = state.decline_count + 1 if result.is_clear else int(result.has_declined)
     should_restore = has_release and decline_count > 1 and not state.has_restored
-    return ReleaseDecision("lost", result.reason, missing_ids, should_restore), replace(
+    round_count = state.declined_round_count + interval * (has_release and decline_count > 0)
+    if round_count >= MAX_DECLINED_ROUND_COUNT:
+        should_restore, round_count = True, 0
+    return replace(decision, should_restore=should_restore), replace(
         state,
+        declined_round_count=round_count,
         decline_count=decline_count,
         has_restored=state.has_restored or should_restore,
         delayed_count=state.delayed_count + result.is_delayed,
     )
+
+
+def _has_data_shifted(
+    state: ReleaseState, measured: Mapping[str, PairedEvaluation], outlier_limit: int
+) -> bool:
+    """Return whether most members' scores of the release are clearly below their earlier ones."""
+    if state.metric is None:
+        return False
+    pairs = collect_score_pairs(
+        {key: measured[key] for key in measured if key in state.members}, state.metric
+    )
+    if len(pairs.member_ids) <= 2 * outlier_limit:
+        return False
+    falls = [state.members[key].smoothed for key in pairs.member_ids] - pairs.release
+    return get_lower_median(falls) > compute_clear_change(pairs)
 
 
 def _record_pairs(

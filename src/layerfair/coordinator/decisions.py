@@ -55,7 +55,11 @@ class CandidateDecider:
         change = ReleaseChange(details, time.time(), last_known)
         if change.releases.list_compared_versions() - last_known.keys():
             return False
-        if (transaction := await asyncio.to_thread(plan_decision, state, change)) is None:
+        earlier_losses = None
+        if (candidate := change.releases.open_candidate) and candidate.release is None:
+            earlier_losses = (await self.term.load_checkpoint(state.published)).state.losses
+        transaction = await asyncio.to_thread(plan_decision, state, change, earlier_losses)
+        if transaction is None:
             return True
         revisions = get_revisions(state_snapshot, keys.RELEASES, *keys.SETTINGS_KEYS)
         if change.releases.restore_round == state.open_round.number:

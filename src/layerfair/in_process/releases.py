@@ -15,7 +15,7 @@ from layerfair.aggregation.candidate_schedule import (
     choose_candidate_version,
     compute_average_weight,
 )
-from layerfair.aggregation.records import ReleaseReference
+from layerfair.aggregation.records import MemberLoss, ReleaseReference
 from layerfair.aggregation.release_lifecycle import (
     CandidateDecided,
     CandidateDiscarded,
@@ -83,6 +83,8 @@ class ReleaseRecord:
     # The latest release that a rollback made.
     rollback_release_number: int | None = None
     primary_metric: str = DEFAULT_PRIMARY_METRIC
+    # The argument of `decide_candidate`, until the first release.
+    earlier_losses: dict[str, MemberLoss] = field(default_factory=dict)
 
     @model_validator(mode="before")
     @classmethod
@@ -215,6 +217,7 @@ class ReleaseTracker:
         record = self.record
         record.latest_version = state.version
         record.member_ids = tuple(plan.state.losses)
+        record.earlier_losses = {} if record.release else state.losses
         record.active_count = sum(
             loss.version >= plan.state.version - record.interval
             for loss in plan.state.losses.values()
@@ -279,6 +282,7 @@ class ReleaseTracker:
 
     def _decide_candidate(self) -> None:
         record = self.record
+        is_proposed = record.lifecycle.is_proposed_by_guard(record.candidate_version)
         result = decide_candidate(
             record.state,
             record.evaluations,
@@ -289,6 +293,10 @@ class ReleaseTracker:
             has_release=record.release is not None,
             active_count=record.active_count,
             primary_metric=record.primary_metric,
+            earlier_losses=None if is_proposed else record.earlier_losses,
+            is_following_shift=record.lifecycle.schedule.is_following_shift(
+                record.candidate_version
+            ),
         )
         if result is None:
             return

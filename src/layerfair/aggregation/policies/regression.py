@@ -36,6 +36,8 @@ from layerfair.protocol.lineage import LineageEntry
 # Any version within the tolerance replaces a good version of this age: the data may have changed
 # since, and its losses may have been low by chance.
 _MAX_GOOD_VERSION_AGE = 1000
+# Training returns to the release whenever candidates have been worse for this many rounds.
+MAX_DECLINED_ROUND_COUNT = 100
 
 
 @dataclass(frozen=True)
@@ -128,6 +130,15 @@ def check_latest_version(
             losses[member_id] = replace(loss, credited_gain=max(0, loss.credited_gain + gain))
         return _accept_version(replace(recorded, losses=losses), recent), None
     return replace(recorded, losses=losses, guard=_record_rise(measured)), None
+
+
+def is_decline_repeated(guard: GuardState) -> bool:
+    """Return whether the same decline has already followed a restore, and may still be transient.
+
+    Another restore would then only repeat it.
+    """
+    is_lasting = 2 * guard.rise_count >= MAX_DECLINED_ROUND_COUNT
+    return guard.restore_count > 0 and guard.rise_count >= RECENT_ROUND_COUNT and not is_lasting
 
 
 def _shrink_step_if_recovered(

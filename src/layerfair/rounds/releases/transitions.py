@@ -3,11 +3,12 @@
 Each compares and rewrites the key of `Releases`, so no number is given twice (P2, P4).
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation.candidate_schedule import CandidateSchedule
+from layerfair.aggregation.records import MemberLoss
 from layerfair.aggregation.release_lifecycle import (
     CandidateDecided,
     CandidateDiscarded,
@@ -292,7 +293,9 @@ def open_candidate(
     )
 
 
-def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | None:
+def plan_decision(
+    state: RoundState, change: ReleaseChange, earlier_losses: Mapping[str, MemberLoss] | None = None
+) -> Transaction | None:
     """Close the open candidate, release it if it won, or return None to wait for evaluations.
 
     The caller must compare the keys of the open round and the settings that gave `state`.
@@ -310,6 +313,7 @@ def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | Non
     # No decision waits for a member that has never evaluated anything.
     reported_ids = {entry.member_id for entry in (*latest, *(pair.candidate for pair in pairs))}
     member_ids = member_ids & reported_ids or member_ids
+    is_proposed = change.releases.is_proposed_by_guard(candidate.version)
     result = decide_candidate(
         change.decision_state if candidate.release else ReleaseState(),
         {
@@ -328,6 +332,8 @@ def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | Non
         ),
         is_automatic=state.settings.release_approval == "automatic",
         primary_metric=change.primary_metric,
+        earlier_losses=None if is_proposed else earlier_losses,
+        is_following_shift=change.releases.schedule.is_following_shift(candidate.version),
     )
     if result is None:
         return None
