@@ -81,7 +81,7 @@ Seconds from the restart to the end of the next round, with five members, a mode
 | 5 | stop loss partition write loss partition | yes | 93,861 |
 
 It finds each of five planted bugs: no wait for a witness, a token that stays valid, fewer witnesses, a confirmation by one witness, and skipping the waits of a
-confirmed disk. It omits membership changes, so it does not cover a witness that is replaced while it still runs.
+confirmed disk. It omits membership changes, so it missed [a witness that is replaced while it still runs](bugs/replaced-witness-confirms-old-disk.md).
 On five servers, `stop write outage` was abandoned after ten minutes.
 
 ## Wrong guesses

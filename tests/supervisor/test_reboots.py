@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from support.cluster import start_cluster
+from support.cluster import copy_deployment, start_cluster
 from support.commands import run_command
 from support.injection import wait_until_healthy
 from support.metadata_cluster import (
@@ -26,6 +26,8 @@ from support.metadata_cluster import (
 from support.training_load import check_receipts, train_until, wait_for_rounds
 from support.volumes import mount_shared_memory
 
+from layerfair.cluster.local import LocalServer
+from layerfair.cluster.maintenance import replace_machine
 from layerfair.supervisor.activation import create_metadata
 from layerfair.supervisor.clean_stop import is_confirmed_by_witnesses
 from layerfair.supervisor.disk import CleanStop, DiskRecord, Position, save_record
@@ -132,6 +134,30 @@ async def test_stopped_server_starts_only_after_reaching_a_witness(
     else:
         b.resume()
     assert [await read_value(server) for server in (a, c)] == [b"1"] * 2
+
+
+async def test_replacement_does_not_answer_for_a_witness(start_metadata_cluster, tmp_path_factory):
+    """The replaced machine may still run, and would confirm a copy that lacks the later writes."""
+    a, b, c = (cluster := await start_metadata_cluster(3)).servers
+    deployment = copy_deployment(cluster, tmp_path_factory.mktemp("operator") / "deployment")
+    await stop_with_witness(cluster)
+    b.kill()  # The replacement needs its ports.
+    config = replace_machine(deployment, "server-2", None)
+    cluster.servers.append(replacement := LocalServer(config, deployment.directory / "new.log"))
+    use_metadata_server(replacement)
+    replacement.start(), c.start()
+    await wait_for_log(replacement, "waiting to rejoin")  # It now answers requests.
+    await assert_waits(a, "consisted of it and server-2")
+    Path(re.search(r"this machine: touch (\S+)", a.log_path.read_text())[1]).touch()
+    assert [await read_value(server) for server in (a, c, replacement)] == [b"1"] * 3
+
+    # A stop records the generation of the replacement, which is then a witness itself.
+    await wait_until_recorded(a, [a, replacement])
+    await wait_until_recorded(replacement, [replacement])
+    c.kill()
+    a.stop()
+    assert read_record(a).latest_stop.generations == {"server-2": 1}
+    await start_servers([a])
 
 
 async def test_witness_is_not_needed_after_the_next_quorum(start_metadata_cluster):

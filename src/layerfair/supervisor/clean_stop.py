@@ -66,6 +66,11 @@ async def save_clean_stop(config: ServerConfig, disk: LocalDisk, peers: Peers) -
         return
     # This exposes every copy without the tokens. A cancelled write may have stored sequence + 1.
     position = Position(record.position.join_revision, record.position.sequence + 2)
-    stop = CleanStop(position=position, last_entry=disk.get_last_entry(), tokens=tokens)
+    stop = CleanStop(
+        position=position,
+        last_entry=disk.get_last_entry(),
+        tokens=tokens,
+        generations={name: reports[name].generation for name in tokens},
+    )
     await disk.save_record(record.model_copy(update={"position": position, "clean_stop": stop}))
     logger.info("the next start needs %s, which can confirm this disk", ", ".join(tokens))

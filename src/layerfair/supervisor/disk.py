@@ -47,6 +47,8 @@ class CleanStop(BaseModel):
     """The term and index of an entry that the Raft log had."""
     tokens: dict[str, str]
     """By the name of the witness."""
+    generations: dict[str, int] = {}
+    """Of the witnesses' machines, by name. A missing one is 0."""
 
 
 class DiskRecord(BaseModel):

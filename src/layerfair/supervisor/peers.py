@@ -112,6 +112,8 @@ class PeerReport(_PeerMessage):
     content_digest: ContentDigest | None = None
     session_tokens: SessionTokens = SessionTokens()
     """For the `session` of the request."""
+    generation: int = 0
+    """Of the machine that issued `session_tokens`."""
     revoked_tokens: frozenset[str] = frozenset()
     """Those that this server, or a peer that it has reached, will never confirm."""
 
@@ -171,6 +173,7 @@ async def serve_report(
         with suppress(OSError, ConfigurationError):  # The next `fetch_reports` raises the latter.
             peers.learn_addresses(message.replaced_addresses)
         report = get_report()
+        report.generation = config.address.generation
         if session := message.session:
             report.session_tokens = token_issuer.issue_tokens(session, message.witness_names)
             if message.has_voted:

@@ -260,12 +260,15 @@ def _describe_absent_witnesses(disk: DiskState, reports: Collection[PeerReport])
     if not (stop and path):
         return None
     for report in reports:
-        if report.server_name in stop.tokens or report.revoked_tokens & {*stop.tokens.values()}:
+        # A request to a witness's replacement invalidates no token of the replaced machine.
+        is_same_machine = report.generation == stop.generations.get(report.server_name, 0)
+        is_witness = report.server_name in stop.tokens and is_same_machine
+        if is_witness or report.revoked_tokens & {*stop.tokens.values()}:
             return None
     return (
         f"this server was stopped while its majority consisted of it and {', '.join(stop.tokens)}, "
-        "which cannot be reached. Start one of those servers or, once none of their processes "
-        f"can resume, run on this machine: touch {shlex.quote(str(path))}"
+        "which cannot be reached or was replaced. Start one of those machines or, once none of "
+        f"their processes can resume, run on this machine: touch {shlex.quote(str(path))}"
     )
 
 
