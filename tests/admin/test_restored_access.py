@@ -50,7 +50,16 @@ def test_revoked_credentials_stay_revoked(cluster, tmp_path, older_input):
         assert [credential["name"] for credential in credentials] == ["admin", "later"]
 
 
-@pytest.mark.parametrize("steps", ["rotate backup rotate copy", "rotate copy rotate backup"])
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "copy rotate backup",
+        "backup rotate copy",
+        "rotate backup rotate copy",
+        "rotate copy rotate backup",
+        "rotate rotate backup rotate copy",
+    ],
+)
 def test_rotation_that_saved_no_access_list(cluster, tmp_path, steps):
     apis = [RawApi(cluster.admin_kit)]
     for step in steps.split():

@@ -47,6 +47,16 @@ def test_wrong_clock_and_overflow_are_refused(changes, message):
         choose_first_version(**INPUTS | changes)
 
 
+@pytest.mark.parametrize("last_version", [MAX_LAST_VERSION + 1, 10**11])
+def test_restore_refuses_an_overflow_before_it_seals_or_writes(cluster, tmp_path, last_version):
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    arguments = ("backup", "restore", tmp_path / "backup", "--from", cluster.directory)
+    arguments += ("--directory", tmp_path / "new", "--seal-running", "--last-version", last_version)
+    assert f"the limit is {MAX_LAST_VERSION}" in run_command(None, *arguments, expected_code=1)
+    assert not (tmp_path / "new").exists()
+    assert connect_members(cluster)[0].complete_round().version == 1
+
+
 def test_unlinked_restores_follow_short_rounds_that_were_set_through_the_http_api(tmp_path):
     def run_short_rounds():
         body = json.dumps({"round_seconds": 0.001}).encode()

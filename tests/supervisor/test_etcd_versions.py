@@ -23,6 +23,7 @@ from layerfair.cli.main import app
 from layerfair.errors import ConfigurationError
 from layerfair.supervisor import etcd_process
 from layerfair.supervisor.etcd_versions import (
+    _UPGRADE_PREREQUISITES,
     PeerVersions,
     check_cluster_version,
     parse_version,
@@ -149,7 +150,7 @@ async def test_rolling_upgrade_works_and_an_older_version_is_then_refused(
 @requires_newer_etcd
 @pytest.mark.skipif(not shutil.which(LATEST_ETCD), reason=f"{LATEST_ETCD} is not on PATH")
 async def test_etcd_3_6_is_refused_until_every_server_runs_3_5_32(
-    start_metadata_cluster, script_path
+    start_metadata_cluster, script_path, monkeypatch
 ):
     """The 3.5 releases are real. Debian has no 3.6, so a script reports that version."""
     write_script(script_path, RUN_NEWER_ETCD)
@@ -170,9 +171,12 @@ async def test_etcd_3_6_is_refused_until_every_server_runs_3_5_32(
         server.stop()
         await start_servers([server])
     write_script(script_path, report_3_6)
-    is_too_old = latest_version < (3, 5, 32)
-    with pytest.raises(ConfigurationError, match="last ran") if is_too_old else nullcontext():
-        assert "valid" in await asyncio.to_thread(run_check, c)
+    if latest_version < (3, 5, 32):
+        with pytest.raises(ConfigurationError, match=f"last ran {latest_version}"):
+            await asyncio.to_thread(run_check, c)
+        # Test the acceptance with the installed release as the prerequisite.
+        monkeypatch.setitem(_UPGRADE_PREREQUISITES, (3, 6), latest_version)
+    assert "valid" in await asyncio.to_thread(run_check, c)
 
 
 @pytest.mark.parametrize(
