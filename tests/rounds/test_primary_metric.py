@@ -14,6 +14,7 @@ from layerfair.rounds.releases.reports import CandidateReporter, Reader
 from layerfair.rounds.reports import build_report
 from layerfair.rounds.score_table import compute_score_interval
 from layerfair.rounds.visibility import anonymize_report
+from layerfair.verification.check_scores import list_wrong_scores
 
 GOOD, CHANCE = create_fraud_evaluation(auc=0.92), create_fraud_evaluation(auc=0.5)
 RANKED = create_fraud_evaluation(auc=0.9, average_precision=0.3, **{"recall_at_0.01": 0.4})
@@ -97,13 +98,16 @@ def test_round_with_only_losses_has_their_fairness_score(capsys):
 
 
 @pytest.mark.parametrize("earlier", [[], [GOOD] * 3])
-def test_round_with_only_failures_has_the_fairness_score_zero(earlier, capsys):
-    evaluations = [Evaluation(None, None, 1000)] * 2
+@pytest.mark.parametrize("row_counts", [(1000, 1000), (0, 1000), (0, 0)])
+def test_round_without_a_scored_evaluation_has_the_fairness_score_zero(earlier, row_counts, capsys):
+    evaluations = [Evaluation(None, None, row_count) for row_count in row_counts]
     report = create_report(evaluations, earlier)
     for form in (report, anonymize_report(report, "m0")):
         assert (form["fairness_score"], form["headline"]) == (0, None)
         print_round_report(form, None)
-        assert "fairness score 0, because no evaluation succeeded" in capsys.readouterr().out
+        assert "fairness score 0, because no evaluation has a score" in capsys.readouterr().out
+    assert list_wrong_scores(report) == []
+    assert list_wrong_scores(report | {"fairness_score": None})
     assert create_report(evaluations, earlier, None)["fairness_score"] is None
 
 

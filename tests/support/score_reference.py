@@ -178,7 +178,7 @@ class ReferenceReport:
             "failed_evaluation_count": states.count("failed"),
             "fairness_metric": fairness_metric,
             "fairness_score": 0
-            if "failed" in states and not losses
+            if states and not losses
             else compute_jain_index([value for value, _ in measured]),
         }
 

@@ -54,7 +54,7 @@ def print_round_report(report: Report, member_limit: int | None) -> None:
         fairness = f"; their fairness score {report['fairness_score']:.4f}"
         fairness += f" ({describe_metric(metric)})"
     elif report["fairness_score"] == 0:
-        fairness = "; fairness score 0, because no evaluation succeeded"
+        fairness = "; fairness score 0, because no evaluation has a score"
     typer.echo(
         f"{format_count(report['update_count'], 'update')}; {report['evaluation_count']} of "
         f"{report['member_count']} members evaluated ({format_percentage(report['coverage'])})"

@@ -96,8 +96,8 @@ class ScoreTable:
     """The metric of the headline."""
     has_sizes: bool = True
     """Whether both mappings are in order of descending row count."""
-    has_only_failures: bool = False
-    """Whether an evaluation of that version failed, and none has scores."""
+    is_unscored: bool = False
+    """Whether that version has evaluations, and each one failed or has zero rows."""
 
     def choose_metric(self, metrics: Iterable[str]) -> str:
         """Return the first of `metrics` that most members report, or else the accuracy."""
@@ -215,8 +215,8 @@ class ScoreTable:
 
         metric = next(filter(list_measured, self._list_fairness_metrics()), None)
         fairness = summarize_accuracies(list_measured(metric)) if metric else None
-        # Jain's index is positive for scores from 0 to 1, so 0 identifies a failed version.
-        default_score = 0.0 if self.has_only_failures else None
+        # Jain's index is positive for scores from 0 to 1, so 0 identifies an unscored version.
+        default_score = 0.0 if self.is_unscored else None
         accuracies = list_measured("accuracy")
         deviation = summarize_accuracies(accuracies).standard_deviation if accuracies else None
         return {
@@ -310,8 +310,7 @@ def build_score_table(
     """
     current = {entry.member_id: entry for entry in evaluations if entry.state == "evaluated"}
     if not current:
-        has_failed = bool(primary_metric) and any(entry.state == "failed" for entry in evaluations)
-        return ScoreTable({}, {}, "accuracy", has_only_failures=has_failed)
+        return ScoreTable({}, {}, "accuracy", is_unscored=bool(primary_metric and evaluations))
     if not is_merged:
         last_known = {key: scores for key, scores in last_known.items() if key not in current}
         evaluations = current.values()

@@ -72,7 +72,7 @@ def publish_scores(table: ScoreTable, metric: str) -> ScoreTable:
         {key: publish_row(entry) for key, entry in table.evaluations.items()},
         metric,
         has_sizes=False,
-        has_only_failures=table.has_only_failures,
+        is_unscored=table.is_unscored,
     )
 
 

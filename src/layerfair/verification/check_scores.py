@@ -29,11 +29,11 @@ def compute_fairness_score(scores: list[float]) -> float:
 
 
 def compute_version_fairness(scores: list[float], entries: Iterable[Document]) -> float | None:
-    """Return Jain's index of the measured `scores`, or 0 if `entries` has only failures."""
+    """Return Jain's index of the measured `scores`, or 0 if no evaluation has a score."""
     if scores:
         return compute_fairness_score(scores)
     states = {entry.get("state") for entry in entries}
-    return 0.0 if "failed" in states and "evaluated" not in states else None
+    return 0.0 if states & {"failed", "no_rows"} and "evaluated" not in states else None
 
 
 def compute_worst_decile(scores: list[float]) -> float:

@@ -75,7 +75,7 @@ function createFairnessTile({ headline, fairness_score: score, fairness_metric: 
   const isSameScore = !headline || (value === evaluatedValue && metric === headline.metric);
   return createTile("Fairness score", value, [
     score === 0 && !metric
-      ? "No evaluation succeeded"
+      ? "No evaluation has a score"
       : `Jain's index of ${describeMetric(headline?.metric ?? metric ?? "accuracy")}`,
     !isSameScore &&
       metric &&
