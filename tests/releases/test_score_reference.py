@@ -13,8 +13,13 @@ from support.cluster import start_cluster
 from support.commands import run_command
 from support.injection import Injector
 from support.raw_api import RawModel
-from support.score_history import ScoreHistory, create_weights, list_tags
+from support.score_history import EvaluationGenerator, ScoreHistory, create_weights, list_tags
 from support.score_reference import ReferenceReport, list_differences
+
+from layerfair import Evaluation
+from layerfair.rounds.evaluations import reduce_evaluation
+from layerfair.rounds.last_known import apply_evaluations
+from layerfair.rounds.score_table import build_score_table
 
 # The evaluation window closes after 40 rounds.
 ROUND_COUNT = 44
@@ -192,3 +197,26 @@ def test_scores_equal_the_reference_and_discarded_updates_stay_out(tmp_path, mon
         checker.check_commit(history.continue_restored(restored))
         checker.run_rounds(RESTORED_ROUND_COUNT)
     assert any(map(list_tags, history.models.values()))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_statistics_equal_the_reference_without_servers(seed):
+    """A server's history has too few reports to reliably include a rare combination of scores."""
+    generator = EvaluationGenerator(member_ids := [f"m{index}" for index in range(8)], seed)
+    earlier, last_known = {key: [] for key in member_ids}, {}
+    for version in range(ROUND_COUNT):
+        current, stored = {}, []
+        for key in generator.draw_members():
+            fields = generator.draw_evaluation(key, quality=generator.random.choice((0.5, 0.8)))
+            current[key] = fields | {"version": version}
+            evaluation = Evaluation(**{"accuracy": None} | fields)
+            stored.append(reduce_evaluation(key, version, evaluation))
+        table = build_score_table(stored, last_known, primary_metric="auc")
+        reference = ReferenceReport(current, earlier)
+        expected = reference.summarize_model()
+        del expected["evaluation_count"], expected["failed_evaluation_count"]
+        assert_equal(table.compute_statistics(), expected, f"version {version}")
+        assert table.list_behind_members(table) == reference.list_behind_member_ids(), version
+        last_known = apply_evaluations(last_known, stored)
+        for key, fields in current.items():
+            earlier[key].append(fields)

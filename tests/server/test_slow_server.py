@@ -28,9 +28,12 @@ def test_throttled_coordinator_loses_its_roles_and_members_until_it_recovers(tmp
             codes = [problem["code"] for problem in entry.get("problems", ())]
             return entry["state"], "slow_cpu" in codes, status["coordinator"] == name
 
+        def is_avoided_as_slow():
+            admin.get_status(first_url=server.url)
+            return server.url in pool._slow_at and pool.get_preferred_url() != server.url
+
         with repeat_in_background(throttle_server):
             wait_until(lambda: get_state() == ("degraded", True, False), timeout=120)
-            wait_until(lambda: admin.get_status(first_url=server.url) and pool._slow_at, timeout=60)
-            assert pool.get_preferred_url() != server.url
+            wait_until(is_avoided_as_slow, timeout=60)
         wait_until(lambda: get_state()[:2] == ("healthy", False), timeout=120)
         wait_until(lambda: pool.get_preferred_url() == server.url, timeout=60)

@@ -52,9 +52,44 @@ class RetryingApi(RawApi):
         return wait_until(send_once)
 
 
-class ScoreHistory:
+class EvaluationGenerator:
+    def __init__(self, member_ids, seed):
+        self.random = random.Random(seed)
+        self.size_order = self.random.sample(member_ids, len(member_ids))
+        self.attendance = {key: self.random.choice((0.15, 0.5, 0.9)) for key in member_ids}
+
+    def draw_members(self):
+        member_ids = [key for key, rate in self.attendance.items() if self.random.random() < rate]
+        return member_ids or [self.random.choice(list(self.attendance))]
+
+    def draw_key(self, weights):
+        return self.random.choices(list(weights), list(weights.values()))[0]
+
+    def draw_evaluation(self, member_id, kind=None, quality=0.7):
+        kind = kind or self.draw_key(EVALUATION_KINDS)
+        # The members' order by row count is constant, so `largest_members` is unambiguous.
+        count = 100 * (1 + self.size_order.index(member_id)) + self.random.randrange(100)
+        evaluation = {"loss": self.random.uniform(0.5, 0.55), "sample_count": count}
+        if kind in ("failed", "no_rows"):
+            return {"loss": None, "sample_count": count * (kind == "failed")}
+        if kind == "loss_only":
+            return evaluation
+        positives = self.random.choice((0, 0, count)) if kind == "one_class" else count // 5
+        totals = (count - positives, positives)
+        hits = [round(total * (quality + self.random.uniform(-0.1, 0.1))) for total in totals]
+        evaluation["accuracy"] = sum(hits) / count
+        if kind != "accuracy":
+            misses = [total - hit for total, hit in zip(totals, hits, strict=True)]
+            evaluation["confusion_matrix"] = [[hits[0], misses[0]], [misses[1], hits[1]]]
+        if kind == "auc":
+            evaluation["metrics"] = {"auc": quality + self.random.uniform(0, 0.1)}
+        return evaluation
+
+
+class ScoreHistory(EvaluationGenerator):
     def __init__(self, cluster, injector, seed):
-        self.random, self.injector = random.Random(seed), injector
+        super().__init__(list(cluster.member_kits), seed)
+        self.injector = injector
         self.connect(cluster)
         self.models = {0: self.fetch_model()}
         self.version = 0
@@ -68,8 +103,6 @@ class ScoreHistory:
         self.candidate_evaluations = defaultdict(dict)
         # The base version of each tag, and the tags that each version may include.
         self.base_versions, self.allowed_tags = [], {0: set()}
-        self.size_order = self.random.sample(list(self.members), len(self.members))
-        self.attendance = {key: self.random.choice((0.15, 0.5, 0.9)) for key in self.members}
 
     def connect(self, cluster):
         self.members = {key: RetryingApi(kit) for key, kit in cluster.member_kits.items()}
@@ -109,33 +142,6 @@ class ScoreHistory:
                         }
                     )
         return states
-
-    def draw_members(self):
-        member_ids = [key for key, rate in self.attendance.items() if self.random.random() < rate]
-        return member_ids or [self.random.choice(list(self.members))]
-
-    def draw_key(self, weights):
-        return self.random.choices(list(weights), list(weights.values()))[0]
-
-    def draw_evaluation(self, member_id, kind=None, quality=0.7):
-        kind = kind or self.draw_key(EVALUATION_KINDS)
-        # The members' order by row count is constant, so `largest_members` is unambiguous.
-        count = 100 * (1 + self.size_order.index(member_id)) + self.random.randrange(100)
-        evaluation = {"loss": self.random.uniform(0.5, 0.55), "sample_count": count}
-        if kind in ("failed", "no_rows"):
-            return {"loss": None, "sample_count": count * (kind == "failed")}
-        if kind == "loss_only":
-            return evaluation
-        positives = self.random.choice((0, 0, count)) if kind == "one_class" else count // 5
-        totals = (count - positives, positives)
-        hits = [round(total * (quality + self.random.uniform(-0.1, 0.1))) for total in totals]
-        evaluation["accuracy"] = sum(hits) / count
-        if kind != "accuracy":
-            misses = [total - hit for total, hit in zip(totals, hits, strict=True)]
-            evaluation["confusion_matrix"] = [[hits[0], misses[0]], [misses[1], hits[1]]]
-        if kind == "auc":
-            evaluation["metrics"] = {"auc": quality + self.random.uniform(0, 0.1)}
-        return evaluation
 
     def evaluate(self, member_id, version, kind=None):
         """Send and return an evaluation. Only a member's first one of `version` counts."""
@@ -233,13 +239,15 @@ class ScoreHistory:
     def evaluate_candidate(self):
         qualities = self.random.choice(((0.8, 0.7), (0.8, 0.7), (0.5, 0.8), (0.7, 0.7)))
         for member_id in self.draw_members() + self.draw_members():
+            # Drawn unconditionally, so that the later draws do not depend on the open candidate.
+            kind = self.draw_key(EVALUATION_KINDS)
+            evaluations = [self.draw_evaluation(member_id, kind, quality) for quality in qualities]
             if not (notice := find_notice(member := self.members[member_id])):
                 continue
-            kind = self.draw_key(EVALUATION_KINDS)
             digests = {"candidate": notice.digest, "release": notice.release_digest}
             pair = {
-                name: self.draw_evaluation(member_id, kind, quality) | {"digest": digest}
-                for (name, digest), quality in zip(digests.items(), qualities, strict=True)
+                name: evaluation | {"digest": digest}
+                for (name, digest), evaluation in zip(digests.items(), evaluations, strict=True)
                 if digest
             }
             path = f"/v1/candidates/{notice.number}/evaluation"
