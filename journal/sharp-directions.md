@@ -25,6 +25,7 @@ Paired changes of the worst 10%, on seeds from 14100, with float32 encodings and
 | `bookings` with three layers of width 512 | 4 | +5.0 ± 2.1 | +2.4 ± 1.3 |
 | `bookings-rates`, `wages`, `rodents` | 3 | 0.0 | 0.0 to +0.1 |
 | `flights-optimizers` | 10 | **-2.9 ± 1.4** | -1.2 ± 1.8 |
+| `wabash-adamw`, on the tuning seeds 14000-14001 | 2 | +0.1 ± 0.1 | 0.0 ± 0.1 |
 
 
 ## Options
