@@ -1,1 +1,90 @@
 # Which servers are slow
+
+## Problem
+
+Fixed limits decided it: 4 Mbit/s for a link, 0.5 s for a disk or a read from etcd, and nothing for a CPU. So a server at a fifth of
+its CPU stayed `healthy` and doubled every round, while servers 80 ms apart on busy links refused members and lost their roles.
+
+## Design
+
+`rpc/lag.py` turns probes into verdicts, and `assign_roles` turns those into one set of stragglers. The reference is the duration within
+which a majority's last three probes finished, so two of five servers can be slow, which a median over links would miss. A score that
+each probe moves by one gives the hysteresis. [Health](../docs/health.md#slow-servers) has the thresholds.
+
+| Option | Outcome |
+|---|---|
+| Time the real stages and writes | Not built. An omitted server has no such work, so its return needs probes anyway, and the times include distance and uneven layers. |
+| Probe the CPU in the control process | Not built. Waiting for the GIL would make a busy coordinator look slow. The idle monitor process probes. |
+| Only a fixed computation | Failed. At a load average of 80, healthy probes took up to 30 ms instead of 7, and hid a server that was stopped for over half of the time. Lateness minus the time in run queues has no such noise, and is a second probe. |
+| Time a link probe from request to response | Not built, since [that had failed before](roles.md#busy-is-not-slow). Only the time with unacknowledged packets counts. |
+| Allow for distance by the latest five handshakes | Failed. The queue of a 100 Mbit/s link raised them to 75 ms, which cleared the link. It is now the minimum of five minutes. |
+| One timed-out probe is a verdict | Failed when the packet forwarder was a bottleneck that all links shared: nine false verdicts within a second. Between two busy servers, it now counts as one slow probe. |
+| Count a server as busy for 2 s after its traffic | Failed. It hid a throttled etcd leader for one probe: members waited 12.3 s, and 8.9 and 11.4 s in two runs without it. |
+| Saturation at half of the rate of an 18 ms probe | Too low for fast links: most probes of a lossy link did not count, and its verdict took about 20 s. |
+| Omit the target of the first slow link | Wrong for about a second when the source was the slow server. The source's other links now break that tie. |
+| Refuse members on every slow server | Not built. It may be the only server that a member reaches. A header moves the client instead; older clients stay. |
+
+## Measurements
+
+Five servers in namespaces, ten members and the 100 MB model, on a 32-core VM that ran other clusters too. Its load average was 40
+to 180, and healthy rounds took 3 to 13 s accordingly. **Each figure is one run of 3 to 7 rounds, so ratios are uncertain by at least 25%.**
+Every run checked each digest, update ID and reported accuracy. "Before" is 2b04e15.
+
+### One slow server
+
+`benchmarks/slow_server.py`. Mean round / 99th percentile of the acknowledgement, in seconds, after the first 10 to 15 s of the fault.
+The healthy control, measured just before, is in parentheses.
+
+| Fault | Before, load 50-80 | Load 40-50 | Load 60-90, an early version | Load 110-180 | Status |
+|---|---|---|---|---|---|
+| Off | | 2.3/0.28 (3.0/0.33) | 5.5/0.45 (4.9/0.35) | 8.3/0.97 (8.6/0.59) | `down` |
+| 20% CPU | 9.2/0.51 (4.4/0.45) | 3.4/0.31 (3.3/0.32) | | 11.0/0.95 (8.4/1.08) | `slow_cpu`; before, `healthy` |
+| 100 Mbit/s | 12.2/1.89 (3.8/0.31) | 3.3/0.33 (3.0/0.20) | 3.4/0.32 (4.1/0.43) | 16.8/2.86 (13.1/1.19) | `slow_link`; before, three states in turn |
+| 5% loss | | | 4.6/0.45 (4.6/0.42) | 6.7/0.61 (6.0/0.31) | `slow_link` |
+| fsync +80 ms | | | 4.7/0.46 (5.3/0.41) | 6.3/0.58 (6.5/0.38) | `slow_disk` |
+
+Rounds took 0.8 to 1.3 times their controls, instead of 2.1 and 3.2 times. The goal of 1.25 times a round with that server off is
+**not established**. In the quietest run, they took 1.5 times as long as that, while the acknowledgements took 1.1 to 1.2 times as long. The
+likely cause, which was not isolated, is that a server that is off frees shared cores, whereas a slow one repairs its shards from its peers.
+
+The rounds in which a fault begins took 1.2 to 4.6 times their control. A link's return to `healthy` took 35 to 59 s while its probes backed
+off, and 12 s with a probe every 15 s. After the other faults, it took 3 to 5 s.
+
+### Three sites
+
+`benchmarks/three_sites.py --link-mbit 200 --round-trips 80`, with 2 + 2 + 1 servers, after the delay's first round.
+
+| | Before, one round | Now, two rounds |
+|---|---|---|
+| Round; 99th percentile of the acknowledgement | 60 s; 24 s | 23 s; 5.5 s |
+| Logged degradations | 26 | 0 |
+| Changes of coordinator; of etcd's leader | 1; 1 | 0; 0 |
+| Servers left out of a write | 10 | 0 |
+
+The counts were 0 also in the first round, and in three rounds without a delay. 40 ms was not run.
+
+### False verdicts
+
+A verdict needs a score of 8. In about 22,000 probes of other tests' clusters, of the three sites and of starved servers, the highest
+was 2. At a load average of 170, the healthy servers' CPUs and disks reached 1. `tests/rpc/lag_traces.json` has some of the worst traces.
+
+### Servers without CPU time
+
+`--faults starve=16 --parameters 250000 --members 4` confines all servers and 16 busy loops to two CPUs. Before, no version appeared
+in 230 s. Now three appeared, 85 to 130 s apart, against 1.7 s without the loops. With only the requests' and heartbeats' timeouts extended, and 20 loops,
+the rounds still stopped: first on the coordinator's hang timeout, then on slow reads that moved the coordinator, and the time to claim a term.
+With 64 loops, an early version stopped too, and that was not repeated.
+
+### Fault campaigns
+
+The seeded campaigns of roles and networks pass unchanged. At load averages of 60 to 130, a member waited at most 12.5 s, of 15 s allowed.
+`proxied_coordinator`, which CI does not run, failed once with 15.6 s without a version, of which 5 s preceded the proxy's start. A probe was
+then changed to follow a timeout without a pause. That and `proxied_etcd_leader` then passed, with waits of 12.9 and 14.2 s at a load average of 80.
+
+## Not covered
+
+- A resource that is less than three times as slow, a link over 150 Mbit/s, or a stop of half of the time or less.
+- Between distant servers, a link must be slower than 32 round trips for 1 MiB, which is 3 Mbit/s at 80 ms.
+- A CPU quota shows only under load, so such a server returns when idle, and is found again in the next burst.
+- Slow reads from etcd are still compared with what load and distance explain, since a slow leader delays all servers alike.
+- The peers that confirm a server's metadata are chosen by their own hedges, not by these verdicts.

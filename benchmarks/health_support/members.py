@@ -1,5 +1,6 @@
 """Members with the real client, one process each, that run rounds in lockstep."""
 
+import logging
 import multiprocessing
 import time
 from collections import defaultdict
@@ -36,13 +37,20 @@ def _get_accuracy(member_index):
 
 class _Member:
     def __init__(self, kit_directory, index):
-        self._index, self._progress_at = index, 0.0
+        self._index, self._progress_at, self._failure_count = index, 0.0, 0
+        logger = logging.getLogger("layerfair.client")
+        logger.setLevel(logging.DEBUG)
+        logger.addFilter(self._count_failure)
         self._client = Client(kit_directory, on_progress=self._record_progress)
         self._model = self._client.fetch_model(timeout=_TIMEOUT_SECONDS)
         self._generator = np.random.default_rng(index)
         size = max(array.size for array in self._model.weights.values())
         # The positive mean gives the updates a common descent direction.
         self._noise = 1e-3 * (self._generator.random(size + _MAX_NOISE_OFFSET, np.float32) - 0.35)
+
+    def _count_failure(self, log_record):
+        self._failure_count += log_record.msg.startswith("request to %s failed")
+        return log_record.levelno >= logging.WARNING
 
     def _record_progress(self, progress):
         self._progress_at = time.monotonic()
@@ -53,7 +61,7 @@ class _Member:
 
     def run_round(self):
         client, started_at = self._client, time.monotonic()
-        initial_count = client.transport.failure_count
+        self._failure_count = 0
         delta = {
             name: self._noise[self._generator.integers(_MAX_NOISE_OFFSET) :][: array.size]
             for name, array in self._model.weights.items()
@@ -66,7 +74,7 @@ class _Member:
         times += (time.monotonic(),)
         client.submit_evaluation(model, self._evaluate_model(), _TIMEOUT_SECONDS)
         identity = receipt.update_id, receipt.round_number, model.version, model.digest
-        return Record(*identity, *times, client.transport.failure_count - initial_count)
+        return Record(*identity, *times, self._failure_count)
 
 
 _get_member = cache(_Member)
