@@ -9,10 +9,12 @@ from numpy.typing import NDArray
 
 from layerfair.errors import ConfigurationError, InvalidUpdateError
 from layerfair.in_process.releases import copy_weights
+from layerfair.in_process.stand_ins import ModelFunction
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.simulation.interfaces import FloatArray, Split
 from layerfair.simulation.network import Float32Array, IndexArray
 from layerfair.simulation.weights import Weights, flatten_weights
+from layerfair.tensors.reference_file import Inputs, OutputKind
 
 _MutableWeights = dict[str, NDArray[Any]]
 
@@ -31,11 +33,21 @@ class SimulatedMember:
     attendance: float | Callable[[int], bool] = 1.0
     """The probability of reporting in a round, or a predicate of the round number."""
     is_minority: bool = False
+    inputs: Inputs | None = None
+    """A sample of its training inputs by name, for the stand-in update while it is absent."""
 
 
 class CustomFederation:
+    """With `forward`, as for `FairAggregator`, absent members with `inputs` get a stand-in."""
+
     def __init__(
-        self, initial_weights: Weights, members: Mapping[str, SimulatedMember], seed: int = 0
+        self,
+        initial_weights: Weights,
+        members: Mapping[str, SimulatedMember],
+        seed: int = 0,
+        *,
+        forward: ModelFunction | None = None,
+        output_kind: OutputKind = "logits",
     ) -> None:
         if not members:
             raise ConfigurationError("members must contain at least one SimulatedMember")
@@ -44,6 +56,9 @@ class CustomFederation:
                 raise ConfigurationError(
                     f"attendance of {member_id!r} must be in [0, 1], received {member.attendance!r}"
                 )
+            if member.inputs is not None and forward is None:
+                raise ConfigurationError(f"inputs of {member_id!r} need the `forward` argument")
+        self.run_forward, self.output_kind = forward, output_kind
         self.initial_weights: Weights = copy_weights(initial_weights)
         self.member_ids = list(members)
         self._members, self._seed = list(members.values()), seed
@@ -62,6 +77,9 @@ class CustomFederation:
                 for attendance, draw in zip(attendances, draws, strict=True)
             ]
         )
+
+    def sample_inputs(self, member_index: int) -> Inputs | None:
+        return self._members[member_index].inputs
 
     def train_members(
         self, weights: Weights, member_indices: IndexArray, round_number: int

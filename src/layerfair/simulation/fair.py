@@ -15,7 +15,7 @@ from layerfair.protocol.policy import DEFAULT_RELEASE_INTERVAL
 from layerfair.simulation.interfaces import Federation, FloatArray, RoundUpdates
 from layerfair.simulation.network import IndexArray
 from layerfair.simulation.weights import Weights, get_tensor_slices
-from layerfair.tensors.reference_file import Inputs
+from layerfair.tensors.reference_file import Inputs, OutputKind
 
 Options = Mapping[str, Any]
 _SETTING_NAMES = [field.name for field in fields(AggregationSettings)]
@@ -125,7 +125,8 @@ class AggregatorStrategy:
 
     def submit_rows(self, member_id: str, rows: Inputs, release: Release) -> None:
         """Build a member's reference. A subclass can alter it, to simulate dishonest members."""
-        self.aggregator.stand_ins.submit_rows(member_id, rows, release)
+        output_kind: OutputKind = getattr(self._federation, "output_kind", "logits")
+        self.aggregator.stand_ins.submit_rows(member_id, rows, release, output_kind)
 
     def _compare_candidate(self, indices: IndexArray, round_number: int) -> None:
         releases, member_ids = self.aggregator.releases, self._federation.member_ids
@@ -148,8 +149,10 @@ class AggregatorStrategy:
             member_id = federation.member_ids[index]
             if member_id in overdue_ids or member_id not in self._sampled_ids:
                 rows = federation.sample_inputs(index)  # type: ignore[attr-defined]
-                with np.errstate(all="ignore"):
-                    self.submit_rows(member_id, rows, self._evaluated_releases.pop(index))
+                release = self._evaluated_releases.pop(index)
+                if rows is not None:
+                    with np.errstate(all="ignore"):
+                        self.submit_rows(member_id, rows, release)
                 self._sampled_ids.add(member_id)
 
     def _build_evaluations(
