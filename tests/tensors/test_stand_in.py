@@ -54,7 +54,7 @@ def test_update_reduces_the_error_on_the_inputs_of_the_absent_members():
     rows = np.random.default_rng(1).normal(1, 1, (1000, FEATURE_COUNT))
     before, after = (
         np.mean((rows @ (STUDENT + step - TEACHER)) ** 2)
-        for step in (0, stand_in.delta["weight"] / 2)
+        for step in (0, stand_in.delta["weight"] / 4)
     )
     descent, delta = rows.T @ rows @ (TEACHER - STUDENT), stand_in.delta["weight"]
     assert after < before

@@ -31,6 +31,8 @@ Forward = Callable[[Inputs], tuple[NDArray[Any], Backward]]
 
 # Bound on a member's gradient norm and on its own step's length, relative to the median member's.
 _MAX_MEDIAN_RATIO = 2.0
+# The row's length in Polyak steps. It has only a small weight in the aggregator's mean.
+_POLYAK_STEP_COUNT = 4.0
 
 
 @dataclass(frozen=True)
@@ -75,10 +77,9 @@ def compute_stand_in(
             delta[name] = delta.get(name, 0) + np.float32(weight) * gradient
     lengths = np.divide(divergences, norms, out=np.zeros_like(norms), where=norms > 0)
     divergence = float(weights @ (divergences * _compute_clip_factors(lengths)))
-    # Polyak's step needs no learning rate. It is doubled because the row has only a small weight in
-    # the aggregator's mean, which also limits it by the live updates' norms.
+    # Polyak's step needs no learning rate. The aggregator limits it by the live updates' norms.
     if norm := _compute_norm(delta):
-        length = min(2 * divergence / norm, MAX_DELTA_MAGNITUDE / 2)
+        length = min(_POLYAK_STEP_COUNT * divergence / norm, MAX_DELTA_MAGNITUDE / 2)
         delta = {
             name: (values.astype(np.float64) * (-length / norm)).astype(np.float32)
             for name, values in delta.items()
