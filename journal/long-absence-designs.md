@@ -1,12 +1,13 @@
 # Designs against forgetting during long absences
 
-**Recommendation: a stand-in update, distilled on synthetic rows.** On eight held-out tasks it cut the absent group's loss from
-10-25 points to 0.3-3.6 on stationary data, from 34-53 to 3.0-7.9 under drift, and from 21 to 13 with a new pattern
-that reaches the absent group too. The present members lost at most 0.3.
-That misses the goals (2 and 5 points) on five of the eight. It is a prototype: the servers do not have it, and it needs
-a process that can run the model. The best design without one, an [input covariance](#the-alternative-input-covariance), is worse under drift.
+**Decision: a stand-in update, distilled on synthetic rows.** On eight held-out tasks it cuts the absent group's loss from
+10-25 points to 0.2-1.1 on stationary data, from 34-53 to 1.9-4.7 under drift, and from 21 to 14 with a new pattern
+that reaches the absent group too. The present members lose at most 1.3, and stay ahead of FedAvg.
+That meets the goals (2 and 5 points) on all but that last task. It needs a process that can run the model.
+The best design without one, an [input covariance](#the-alternative-input-covariance), is worse under drift.
 
-The prototypes are in commit 56edd3a, under `benchmarks/absence_prototypes/`, and run on the source of cd14299 (release 0.4.0).
+[The product](#the-product) has today's results. The sections before it describe prototypes.
+They are in commit 56edd3a, under `benchmarks/absence_prototypes/`, and run on the source of cd14299 (release 0.4.0).
 Labels such as `x:pull=10` are arguments of `sweep.py`. All runs use the default int4 encodings, but at width 32 only the hidden
 matrices are large enough to be quantized. Figures are points, and ± is a standard error over seeds.
 
@@ -43,7 +44,7 @@ and is scored by balanced accuracy. In `shared-pattern` it also reaches the abse
 | `drift-1150-adamw` | 44.5 | 82.5 | 43.9 | 37.7 ± 3.6 | 90.9 | 87.6 |
 | `shared-pattern-430-adamw` | 67.8 | 87.4 | 53.6 | 20.9 ± 4.7 | 95.3 | 92.5 |
 
-Only seeds 13000-13004 and 13100-13104 have been used.
+Only seeds 13000-13005, 13100-13104 and 13200-13207 have been used.
 
 ## Options in weight space
 
@@ -96,7 +97,7 @@ A lead for late learning: damping by the input covariance raised the present mem
 ## Options in function space
 
 The oracle suggested that a gradient at the current weights matters more than exact data. Gaussian rows with the member's feature means and variances,
-labelled by the anchor, matched it: 9.5 / 90.4. The **base design** is steps 1 and 3 to 5 of the [recommendation](#recommendation), with the label
+labelled by the anchor, matched it: 9.5 / 90.4. The **base design** is steps 1 and 3 to 5 of the [recommended design](#the-recommended-design), with the label
 `d:teacher=release,norm=2,pooled=1,clip=2,polyak=1`. Loss on seeds 13000-13004, with standard errors of about 2:
 
 | Variant | `drift-430` | `outages-drift-430` | `pattern-430` |
@@ -142,7 +143,7 @@ Failures:
   had almost vanished in the hidden layers, which suggests dead ReLUs on the group's inputs. One seed of five also lost 32 at a length factor of 3.
   The base design's worst loss in 46 held-out and large runs was 15.7, or 20.3 with the shared pattern, but see the stale member below.
 
-## Confirmation
+## Confirmation of the prototype
 
 The base design and λ were fixed before these runs. Cells are Lowest / Loss / Present, on the seeds of the first table. The gain is paired.
 
@@ -183,6 +184,13 @@ Paired changes of Lowest against release 0.4.0, over the last 30 rounds except i
 
 ### The recommended design
 
+1. A member sends 16 quantiles of each input column, and the release's outputs on 2,048 rows drawn from them.
+2. It gets a stand-in when it and all similar members have been absent for 8 rounds, and uses the newest reference among them. Members are
+   similar if their standardized feature means are within twice the median nearest-neighbour distance.
+3. Each round averages those members' gradients of the KL divergence on 128 rows, clipped to twice the median.
+4. The stand-in is Polyak's step, -g L / |g|², cut to twice the median live norm.
+5. It replaces those members' stored updates, with an age of 0 and their last priorities.
+
 This is the base design with step 2, whose radius is the only value tried. The seeds are those of the confirmation, so they are not fresh.
 
 | Task | Lowest / Loss / Present | Gain in Lowest | Worst seed's loss |
@@ -203,7 +211,6 @@ On seeds 13100-13103, `multiclass` changes by -0.1 ± 0.7, `drift` by +4.6 ± 2.
 
 - The stand-in passes through the unchanged solver as history. Over 606 runs, the quantized direction's lowest cosine with a live update that was not relaxed
   was -3.2e-7, recomputed in float64. The largest share of history in a report was 0.40.
-- A stand-in does not fade with the member's absence, so the promise that history fades must be reworded. It still expires.
 - One majority member stayed absent from round 30 of `drift-430`. With outputs times -10, Loss / Present was 4.9 / 90.1, and with inputs times 100
   and negated outputs 4.2 / 90.0, against 5.1 / 90.3. With honest but **stale** outputs it was 10.9 / 90.1, because one seed lost 39.
   With step 2 it was 4.7 / 90.2. Colluding members were not run, nor rows chosen to plant a behaviour where no live member has data.
@@ -212,47 +219,122 @@ On seeds 13100-13103, `multiclass` changes by -0.1 ± 0.7, `drift` by +4.6 ± 2.
   from the release. Under differential privacy they must come from a noisy histogram, and count in the budget.
   An input covariance reveals more: correlations, and the span of the rows if they are fewer than the layer's width.
 
-## Recommendation
-
-1. **Reference rows.** Whenever it evaluates a new release, a member takes 16 quantiles, at (i + 0.5) / 16, of each input column over 1,000 training rows.
-   It draws 2,048 rows by choosing a quantile independently per column, and sends the quantiles, the seed and the release's outputs on those rows.
-   Quantiles are not interpolated, so category indices stay valid. The servers need no snapshot.
-2. **Selection.** Two members are similar if their standardized feature means are within twice the median nearest-neighbour distance. A member gets a
-   stand-in when it and all similar members have been absent for 8 rounds. It uses the newest reference rows among them.
-3. **Gradient.** In every round, on the latest version, compute for each such member the mean KL divergence Lᵢ from its reference outputs on 128 rows, and
-   its gradient gᵢ. Scale both so that |gᵢ| is at most twice the median, and average them to L and g.
-4. **Length.** The stand-in is -g L / |g|² (Polyak's step), cut to twice the median live norm of the last round. It needs no learning rate.
-5. **Aggregation.** It replaces those members' stored updates, with an age of 0 and their last priorities. So it counts in the target and as a soft constraint,
-   within history's share. The prototype repeats the row per member; one row with the summed priorities and multiplier bounds should be equivalent.
-
-The rest of this section is not built, and its costs are extrapolations.
-
-**Who runs step 3.** The servers have no model code. Use a worker that the operator runs with the model's class and no data, trusted like a server.
-Its upload is an ordinary int4 update, so it shards by coordinate range, and replays stay exact. A round never waits for it: without a
-new row, the last one ages like a stored update. Live members could do the work with no set-up, but would see quantiles that may identify another member.
-
-**Wire format and state.** One safetensors file per member: `quantiles` (16 × columns) in each input's dtype, `outputs` (2,048 × outputs), and the seed, the
-release number and the kind of output in its metadata. A forward hook can collect the inputs. Logits use the KL divergence, and other outputs the squared error.
-Keep the newest file for at least 1,300 rounds, and drop it if its release is rolled back or its member removed. Members without one keep today's history, so nothing migrates.
-
-| With 25 million parameters, 500 features and 10% with stand-ins | 600 members | 5,000 members |
-|---|---|---|
-| Reference files, 40 kB each | 24 MB | 200 MB |
-| One more upload of 13 MB, as a share of a round's | 0.25% | 0.05% |
-| The worker's arithmetic per round | 1.2 TFLOP | 10 TFLOP |
-
-One summary per group of similar members cost nothing above, and would divide the arithmetic by the group's size, if a group also shares one batch.
-
-**What it may make removable.** In the base design's runs, no stored update older than 8 rounds was used once a member had reference rows.
-`history_half_life`, `max_history_age` and the step size's reduction by coverage were then idle for it, and its stored update could be deleted.
-With step 2, overdue members that have live peers use them again, and so do old clients. Run a paired ablation before deleting any.
-
-**Not tested:** images and token sequences, where independent columns are a poor model; embeddings; batch normalization; more than 26 features;
-more than 120 members; and the existing attack, late-member and shift tasks.
-
 ### The alternative: input covariance
 
 If no process may run the model, each member sends E[a aᵀ] for the inputs a of each linear layer: about the model's size in int8 for square layers.
 The filter multiplies a weight matrix by one square matrix, so it shards by whole output rows. It is as good on stationary data, and nearly so under drift at width 256.
 But it cost the present members up to 3 points, and 5 with 40 layers. It needs a snapshot per departure time, its best λ depends on the model,
 and under drift it loses most of its gain within history's share of 40%.
+
+## The product
+
+[The method](../docs/fairness.md#the-stand-in-update) is in `tensors/reference_file.py`, `stand_in_selection.py` and `stand_in.py`, and in
+`aggregation/policies/stand_in.py`. Unless stated, these runs precede the change that lets releases follow shifts (71128fd), and have the
+policy of release 0.4.0 otherwise. With `fair:send_references=0`, `stationary-430`, `drift-430` and `flights-430-adamw` repeated that release's figures exactly.
+
+### Results
+
+Seeds 13100-13104, which the prototype had used too. Cells are Lowest / Loss / Present. The length is in Polyak steps. It was changed from 2 to 4
+for its gain on tuning tasks, but after the figures for 2 were known.
+
+| Task | Release 0.4.0 | Length 2 | **Length 4** | Worst seed's loss | Present, FedAvg |
+|---|---|---|---|---|---|
+| `five-percent-1150-adamw` | 78.4 / 14.7 / 93.7 | 84.6 / 0.8 / 93.6 | 84.5 / 0.6 / 93.6 | 1.4 | 88.9 |
+| `multiclass-430` | 44.5 / 24.9 / 84.6 | 66.5 / 1.1 / 83.6 | 67.4 / 1.1 / 83.3 | 1.7 | 81.2 |
+| `diamonds-1150` | 77.7 / 10.1 / 90.1 | 83.9 / 0.1 / 90.0 | 83.8 / 0.2 / 89.9 | 0.5 | 89.7 |
+| `multiclass-drift-150` | 29.3 / 40.0 / 80.2 | 62.4 / 3.2 / 79.4 | 62.6 / 3.2 / 79.5 | 5.3 | 76.6 |
+| `five-percent-drift-430` | 67.6 / 34.4 / 91.9 | 82.4 / 1.5 / 91.6 | 82.5 / 1.9 / 91.6 | 3.6 | 86.4 |
+| `diamonds-drift-430-adamw` | 35.0 / 52.7 / 88.4 | 79.8 / 5.6 / 88.1 | 79.7 / 4.4 / 88.0 | 5.8 | 84.0 |
+| `drift-1150-adamw` | 44.5 / 37.7 / 90.9 | 73.4 / 5.7 / 90.3 | 73.2 / 4.7 / 90.1 | 7.1 | 87.6 |
+| `shared-pattern-430-adamw` | 67.8 / 20.9 / 95.3 | 75.6 / 13.4 / 95.0 | 74.9 / 14.0 / 94.9 | 18.3 | 92.5 |
+
+The trade-off under drift with AdamW, over 430 rounds of absence (seeds 13000-13004, with exact encodings). Paired errors of the loss are 0.6 to 1.6.
+
+| Length | 0.25 | 1 | 2 | 4 | 16 |
+|---|---|---|---|---|---|
+| Loss / Present | 11.2 / 90.4 | 6.2 / 90.2 | 4.9 / 90.1 | 3.5 / 90.0 | 2.9 / 89.9 |
+
+At length 2 on that task, a weight with a half-life of 150 rounds instead of 1,400 loses 3.5 ± 2.0 more, and one that never fades 0.6 ± 0.4 less.
+A gradient of the previous version loses 3.6 ± 1.1 more.
+
+### What changed from the prototype
+
+Changes of the loss on `varied-drift-150` and `drift-150-adamw`, on seeds 13000-13005. Each run continues from one shared state at round 140,
+with exact encodings, and each change is against the design of its time. In `varied-drift-150`, each member's feature means also have their own offset.
+
+| Change, by itself | `varied-drift-150` | `drift-150-adamw` | Kept |
+|---|---|---|---|
+| Overdue after 4 rounds instead of 10 | -1.2 ± 0.6 | -1.7 ± 1.3 | Yes. A group lost about 10 points in its first 10 rounds away. |
+| Overdue after 1 round instead of 10 | +5.0 ± 1.5 | +0.9 ± 2.1 | No |
+| Length 2 instead of 1 | -1.3 ± 0.4 | -1.2 ± 0.3 | Yes |
+| The stored updates keep their constraints | -0.2 ± 0.2 | -0.5 ± 0.3 | Yes, and their weight in the target, which is simpler. |
+| Twice the priority | -0.4 ± 0.4 | -0.5 ± 0.2 | No. The length does the same. |
+| A limit of 4 median norms instead of 2 | 0.0 | 0.0 | No. At length 1 it never applied. |
+| Outputs of the candidate, if it has the lower loss | -0.4 ± 0.3 | 0.0 ± 0.1 | No |
+| `max_history_share=0.49` | -1.4 ± 0.7 | -0.3 ± 0.3 | No. Opposed history could then stop training. |
+| No reduction of the step size by coverage, and no release margin for absent members | +1.0 ± 0.3 | +0.3 ± 0.4 | No. Present gains 0.4-0.5, but members without references need both. |
+
+On four seeds of `drift-150-adamw`, a priority of 1 for every absent member cost 2.7 ± 0.9, and batches of 512 rows gained 0.4 ± 0.2.
+
+Wrong guesses:
+
+- **That twice the nearest-neighbour distance separates groups.** It does only if a group's members are identical. In `varied-drift-150` it selected
+  nobody, and the loss stayed at 20.5. A ratio of 1.3 selects the group, but by itself cost `multiclass` 3.2 ± 1.3, and 1 cost 5.7 ± 1.6, apparently
+  because the sampling error of small members made them dissimilar. The radius therefore has a minimum of about one standard deviation.
+- **That a median is a safe scale for each column.** It is 0 for a column that only the minority uses, which then did not count.
+- **That the newest reference among similar members is harmless.** One member with a false release number would supply all of its group's rows.
+  Without that rule, `outages-drift-430` loses 0.4 ± 0.4 more.
+- **That the KL divergence wastes the step on the model's growing confidence.** Ignoring rows on which it has grown, or scaling the reference's
+  logits, changed the loss by at most 0.3 on two tasks, and `multiclass` not beyond noise.
+- **That independent columns would do harm** on inputs that they model badly. On seeds 13200-13203, at length 2:
+
+| Task | Loss / Present without references | With them |
+|---|---|---|
+| `images-150`: 8 × 8 digits, three classes absent | 16.0 / 98.4 | 3.5 / 98.2 |
+| `tokens-150`: one-hot Markov chains | 7.9 / 92.9 | 1.6 / 92.6 |
+| `mixed-drift-150`: 64 features of rank 16 | 20.3 / 90.8 | 5.8 / 90.6 |
+| `varied-drift-150` | 25.6 / 90.6 | 1.8 / 90.2 |
+
+These all use perceptrons. Convolutions and transformers were not run.
+
+### Other tasks
+
+The paired change of the release's worst 10% against `send_references=0`, at length 2 unless stated. Seeds are 13000-13003 for the first two, and from 13200 for the rest.
+
+| Task | Seeds | At the end | Mean over the second half |
+|---|---|---|---|
+| `multiclass`, length 4 | 4 | +1.1 ± 2.4 | -1.3 ± 1.4 |
+| `regional`, length 4 | 4 | -0.1 ± 0.3 | -0.3 ± 0.1 |
+| `fraud` | 4 | -1.2 ± 1.6 | +0.9 ± 0.7 |
+| `stops` | 4 | +0.5 ± 0.8 | +0.5 ± 0.6 |
+| `demo-shift` | 4 | +0.1 ± 0.2 | -0.4 ± 0.4 |
+| `drift-shift` | 8 | **-3.9 ± 1.7** | -0.2 ± 0.4 |
+| `demo-join-300` | 4 | -0.8 ± 0.8 | -0.2 ± 0.3 |
+| `demo-join-300+negate` | 4 | -0.6 ± 0.4 | +0.3 ± 0.5 |
+| `demo-long+late-invert` | 4 | 0.0 ± 0.0 | +0.1 ± 0.1 |
+| `demo-long+negate-scaled` | 4 | -0.2 ± 0.2 | -0.1 ± 0.1 |
+
+`drift-shift` ends 20 rounds after every member's labels have changed. The likely cause of its fall is that groups in an outage are held to their old labels.
+The servers cannot tell that from a change that spares the absent group, in which dropping the references would cost 34 to 53 points.
+The `wabash` tasks, `five-weeks`, the large models and most real tasks were not run.
+
+### Dishonest references
+
+`benchmarks/absence_attacks.py`, at length 2, on seeds 13200-13202. The group has 4 of the 40 members, and the guarantees cover 2 attackers.
+
+| Attack | One attacker: Loss / Present | Six: Loss / Present |
+|---|---|---|
+| None | 6.5 / 90.3 | 6.2 / 89.6 |
+| The group's inputs, with outputs times -10 | 6.6 / 90.3 | **43.9** / 89.5 |
+| Inputs near the majority's, with outputs times -10 | 7.8 / 90.2 | 13.9 / 89.7 |
+| Class 1 whenever the first feature is 8 | 7.8 / 90.3 | 7.9 / 89.8 |
+
+- Attackers that outnumber the honest members with a stand-in choose its direction. They did not harm the present members.
+- **One member can plant a behaviour where no member has data.** The planted class was predicted for 99.7% of such rows, against 65 ± 32%
+  without an attack. By attending and training on such rows, it reached 83 ± 17%. So it could before, but now needs no attendance.
+- The honest loss on these seeds misses the goal of 5. With exact encodings, length 4 lowered it from 5.6 to 3.9.
+
+### Cost
+
+Selecting among 5,000 references of 500 columns takes 2 s of CPU and 0.7 GB. Each selected member costs two forward and backward passes of 128 rows,
+because the clipping needs all norms first and the gradients are not kept.
