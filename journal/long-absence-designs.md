@@ -248,6 +248,8 @@ for its gain on tuning tasks, but after the figures for 2 were known.
 | `drift-1150-adamw` | 44.5 / 37.7 / 90.9 | 73.4 / 5.7 / 90.3 | 73.2 / 4.7 / 90.1 | 7.1 | 87.6 |
 | `shared-pattern-430-adamw` | 67.8 / 20.9 / 95.3 | 75.6 / 13.4 / 95.0 | 74.9 / 14.0 / 94.9 | 18.3 | 92.5 |
 
+With that change, `multiclass-drift-150`, `five-percent-drift-430` and `diamonds-drift-430-adamw` gave the same figures.
+
 The trade-off under drift with AdamW, over 430 rounds of absence (seeds 13000-13004, with exact encodings). Paired errors of the loss are 0.6 to 1.6.
 
 | Length | 0.25 | 1 | 2 | 4 | 16 |
@@ -314,7 +316,8 @@ The paired change of the release's worst 10% against `send_references=0`, at len
 | `demo-long+late-invert` | 4 | 0.0 ± 0.0 | +0.1 ± 0.1 |
 | `demo-long+negate-scaled` | 4 | -0.2 ± 0.2 | -0.1 ± 0.1 |
 
-`drift-shift` ends 20 rounds after every member's labels have changed. The likely cause of its fall is that groups in an outage are held to their old labels.
+`drift-shift` ends 20 rounds after every member's labels have changed. At length 4, with releases that follow shifts, it falls from 65.2 to 60.6
+(-4.6 ± 2.6, seven seeds). The likely cause of its fall is that groups in an outage are held to their old labels.
 The servers cannot tell that from a change that spares the absent group, in which dropping the references would cost 34 to 53 points.
 The `wabash` tasks, `five-weeks`, the large models and most real tasks were not run.
 
@@ -332,7 +335,7 @@ The `wabash` tasks, `five-weeks`, the large models and most real tasks were not 
 - Attackers that outnumber the honest members with a stand-in choose its direction. They did not harm the present members.
 - **One member can plant a behaviour where no member has data.** The planted class was predicted for 99.7% of such rows, against 65 ± 32%
   without an attack. By attending and training on such rows, it reached 83 ± 17%. So it could before, but now needs no attendance.
-- The honest loss on these seeds misses the goal of 5. With exact encodings, length 4 lowered it from 5.6 to 3.9.
+- At length 4, the honest loss on these seeds is 4.9 ± 2.3. Two attackers with the group's inputs raise it to 8.0 ± 1.9.
 
 ### Cost
 
