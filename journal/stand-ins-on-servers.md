@@ -64,3 +64,8 @@ Cells are the worst 10% at its lowest point / the present members' mean.
 |---|---|---|---|
 | `test_absence_on_cluster.py`: 45 rounds away under fast drift, seed 13001 | 78.8 / 87.0 | 80.4 / 86.2 | 49.4 / 87.1 |
 | The same, when members became overdue after 10 rounds instead of 4 | 78.8 / 87.4, and 79.0 / 87.1 | 74.0 / 86.6 | 49.4 / 87.1 |
+| The first task with seed 13003 | 64.8 / 88.0 | 63.0 / 86.0 | 50.6 / 87.3 |
+| `benchmarks/fairness_cluster.py --task drift-150-adamw --seeds 13000` | 75.8 / 90.0 | 76.6 / 90.4 | 58.2 / 90.8 |
+
+In the last, the absent group lost 4.1 points on the servers, 2.8 in one process and 28.4 without references. Each cell is one run, unless it lists two.
+The benchmark's members wait for each stand-in, as a round of ten minutes would, so it never uses a late one.
