@@ -15,6 +15,9 @@ _MAX_UNSENT_BYTES = 512 * 1024
 _TCP_NOTSENT_LOWAT_BY_PLATFORM = {"linux": 25, "darwin": 0x201}
 _TCP_RTO_MAX_MS = 44  # Linux 6.15 and later.
 _MAX_RETRANSMISSION_MILLISECONDS = 3000
+_KEEPALIVE_SECONDS = 20
+_COALESCED_BYTES = 192 * 1024  # It fits in one read of the event loop, with the next packet.
+_MAX_TLS_RECORD_BYTES = 17 * 1024
 _TCPI_UNACKED = struct.Struct("24xI")  # The field of Linux's `struct tcp_info`.
 _TCPI_BYTES_ACKED_AND_RECEIVED = struct.Struct("120xQQ")
 _TCPI_RTT = struct.Struct("68xI")
@@ -52,6 +55,26 @@ def configure_peer_socket(connection: socket.socket) -> socket.socket:
     with suppress(OSError):
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
     return connection
+
+
+def enable_keepalive(connection: socket.socket) -> None:
+    """Keep an idle connection in firewalls' tables, and close it once its other end is gone."""
+    with suppress(OSError, ValueError):  # uvloop raises ValueError for a closed socket.
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+            connection.setsockopt(socket.IPPROTO_TCP, option, _KEEPALIVE_SECONDS)
+
+
+def coalesce_reads(connection: socket.socket | None, expected_size: int) -> None:
+    """Set SO_RCVLOWAT, given the bytes of plaintext that TLS has yet to deliver. 0 resets it.
+
+    Otherwise every packet wakes the process, which costs more than decrypting it.
+    """
+    if connection:
+        # A part of one record may have been read from the socket already.
+        size = max(1, min(_COALESCED_BYTES, expected_size - _MAX_TLS_RECORD_BYTES))
+        with suppress(OSError, ValueError):  # uvloop raises ValueError for a closed socket.
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
 
 
 def replace_bbr_on_short_path(connection: socket.socket) -> None:
@@ -104,7 +127,7 @@ def count_transferred_bytes(connection: socket.socket) -> int:
 def reset_connection(transport: "asyncio.Transport") -> None:
     """Close with a TCP reset, which discards the unsent bytes of both ends."""
     if connection := transport.get_extra_info("socket"):
-        with suppress(OSError):
+        with suppress(OSError, ValueError):  # uvloop raises ValueError for a closed socket.
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     transport.abort()
 

@@ -1,11 +1,12 @@
-"""HTTP requests to other servers over mutual TLS."""
+"""Requests to other servers over mutual TLS."""
 
 import asyncio
 import socket
 import ssl
-from collections.abc import Callable, Mapping
-from functools import partial
-from typing import Any, Literal
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from contextlib import contextmanager
+from functools import cached_property, partial
+from typing import Any, Literal, TypeVar
 from weakref import WeakKeyDictionary, WeakSet
 
 import aiohttp
@@ -16,10 +17,12 @@ from layerfair.config import ServerConfig, format_url
 from layerfair.errors import UnavailableError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
 from layerfair.rpc.roles import Roles
+from layerfair.rpc.streams import ALPN_PROTOCOL, Buffer, Header, Message, MessageStream, StreamPool
 from layerfair.rpc.table import PeerTable
 from layerfair.rpc.timing import HEARTBEAT_SECONDS
 from layerfair.tls.contexts import create_peer_client_context
 
+T = TypeVar("T")
 _READ_BUFFER_BYTES = 1 << 20
 
 
@@ -91,6 +94,10 @@ class PeerClient:
         self.sockets: WeakSet[socket.socket] = WeakSet()
         tls = create_peer_client_context(config)
         self._sessions = [self._create_session(index, tls) for index in range(table.server_count)]
+        self._pools = [
+            StreamPool(partial(self._connect_stream, index), partial(table.get_outage_count, index))
+            for index in range(table.server_count)
+        ]
         self.pending_request_count = 0
 
     def _create_session(self, server_index: int, tls: ssl.SSLContext) -> aiohttp.ClientSession:
@@ -111,7 +118,26 @@ class PeerClient:
         self.sockets.add(connection := configure_peer_socket(socket.socket(*address[:3])))
         return connection
 
+    @cached_property
+    def _stream_context(self) -> ssl.SSLContext:
+        tls = create_peer_client_context(self._config)
+        tls.set_alpn_protocols([ALPN_PROTOCOL])
+        return tls
+
+    async def _connect_stream(self, server_index: int) -> MessageStream:
+        server = self._config.servers[server_index]
+        _, stream = await asyncio.get_running_loop().create_connection(
+            MessageStream,
+            server.host,
+            getattr(server, self._port_name),
+            ssl=self._stream_context,
+            server_hostname=server.host.rstrip("."),
+        )
+        return stream
+
     async def close(self) -> None:
+        for pool in self._pools:
+            pool.close_idle_streams()
         await asyncio.gather(*(session.close() for session in self._sessions))
 
     def get_roles(self) -> Roles:
@@ -146,9 +172,33 @@ class PeerClient:
         timeout: float = 60,
     ) -> bytes:
         """POST `body`. Raise PeerError on failure, or as soon as the link is found to be faulty."""
-        task = asyncio.ensure_future(
-            self.request_unconditionally(server_index, path, body, query, timeout)
-        )
+        call = self.request_unconditionally(server_index, path, body, query, timeout)
+        return await self._await_while_connected(server_index, path, call)
+
+    async def transfer(
+        self,
+        server_index: int,
+        path: str,
+        body: Buffer,
+        parameters: str = "",
+        timeout: float = 60,
+    ) -> Buffer:
+        """Like `request`, but for the bulk routes of `rpc/streams.py`."""
+        name = self._config.servers[server_index].name
+        header = Header(self._handshake.build_request_headers(name), path, parameters)
+
+        async def send_request() -> Message:
+            with self._wrap_errors(server_index, path):
+                async with asyncio.timeout(timeout):
+                    return await self._pools[server_index].send_request(Message(header, body))
+
+        response = await self._await_while_connected(server_index, path, send_request())
+        status, fields = response.header.status, response.header.fields
+        self._check_response(server_index, path, status, fields, response.body)
+        return response.body
+
+    async def _await_while_connected(self, server_index: int, path: str, call: Awaitable[T]) -> T:
+        task = asyncio.ensure_future(call)
         name = self._config.servers[server_index].name
         was_bypassed = self._is_bypassed(server_index)
         self.pending_request_count += 1
@@ -176,25 +226,33 @@ class PeerClient:
         server, session = self._config.servers[server_index], self._sessions[server_index]
         url = self.get_url(server_index) + path
         headers = self._handshake.build_request_headers(server.name)
-        try:
+        with self._wrap_errors(server_index, path):
             async with (
                 asyncio.timeout(timeout),
                 session.post(url, data=body, params=query, headers=headers) as response,
             ):
                 content = await response.read()
-        except (aiohttp.ClientError, OSError) as error:
-            reason = str(error) or type(error).__name__
-            raise PeerError(server_index, f"{server.name} failed {path}: {reason}") from error
-        if response.status != 200:
-            detail = content.decode(errors="replace")
-            raise PeerError(
-                server_index,
-                f"{server.name} refused {path} ({response.status}): {detail}",
-                response.status,
-                detail,
-            )
-        if path != IDENTITY_PATH and (
-            mismatch := self._handshake.describe_mismatch(response.headers, server.name)
-        ):
-            raise PeerError(server_index, mismatch, MISMATCH_STATUS, mismatch)
+        self._check_response(server_index, path, response.status, response.headers, content)
         return content
+
+    @contextmanager
+    def _wrap_errors(self, server_index: int, path: str) -> Iterator[None]:
+        try:
+            yield
+        except (aiohttp.ClientError, OSError) as error:
+            name, reason = self._config.servers[server_index].name, str(error)
+            raise PeerError(
+                server_index, f"{name} failed {path}: {reason or type(error).__name__}"
+            ) from error
+
+    def _check_response(
+        self, server_index: int, path: str, status: int, fields: Mapping[str, str], body: Buffer
+    ) -> None:
+        name = self._config.servers[server_index].name
+        if status != 200:
+            detail = bytes(body).decode(errors="replace")
+            raise PeerError(
+                server_index, f"{name} refused {path} ({status}): {detail}", status, detail
+            )
+        if path != IDENTITY_PATH and (mismatch := self._handshake.describe_mismatch(fields, name)):
+            raise PeerError(server_index, mismatch, MISMATCH_STATUS, mismatch)

@@ -1,7 +1,6 @@
 """An upload's pipeline: receive, validate and hash, erasure-code and store, then admit (P1)."""
 
 import asyncio
-import socket
 import time
 from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field, replace
@@ -78,7 +77,6 @@ class UpdateStream:
     spool: Spool
     file: UpdateFile
     slots: PrioritySemaphore
-    connection: socket.socket | None
     _checksums: dict[int, int] = field(default_factory=dict)
 
     async def process_batches(
@@ -95,7 +93,7 @@ class UpdateStream:
         ]
         for index, tiles in enumerate(batches):
             await spool.receive_until(self.file.get_required_size(tiles))
-            with unlock_receive_buffer(self.connection):
+            with unlock_receive_buffer(spool.connection):
                 async with self._acquire_slot(tiles):
                     content = await asyncio.to_thread(self._read_tiles, tiles, content_hash)
                     while writer and (next_index := writer.select_next_batch()) <= index:

@@ -15,14 +15,31 @@ from layerfair._support.sockets import (
     listen_on_port,
 )
 from layerfair.errors import ConfigurationError
+from layerfair.rpc.streams import ALPN_PROTOCOL, MessageHandler, ServerStream, is_message_stream
 from layerfair.server.request_handler import ApiRequestHandler
 from layerfair.tls.acceptor import Acceptor
 
+MESSAGE_HANDLER: web.AppKey[MessageHandler] = web.AppKey("message_handler")
+"""An application with this key also accepts the connections of `rpc/streams.py`."""
 _BACKLOG = 4096
 # Longer than the clients' own limit, so that they never reuse a connection as it is closed.
 _KEEPALIVE_SECONDS = 120
 _SHUTDOWN_SECONDS = 0.01
 _accept_tasks: list[asyncio.Task[None]] = []
+
+
+class _ProtocolSelector(asyncio.Protocol):
+    """Passes a connection to the protocol that its TLS handshake has negotiated."""
+
+    def __init__(self, http_server: web.Server, handle_message: MessageHandler) -> None:
+        self._http_server = http_server
+        self._handle_message = handle_message
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        is_stream = is_message_stream(transport)
+        protocol = ServerStream(self._handle_message) if is_stream else self._http_server()
+        transport.set_protocol(protocol)
+        protocol.connection_made(transport)
 
 
 async def start_listener(
@@ -57,8 +74,13 @@ async def start_listener(
         limit_receive_buffer(listener, receive_buffer_bytes)
     listener.listen(_BACKLOG)
     assert runner.server is not None  # For the type checker: `setup` has created it.
-    create_api_handler = partial(ApiRequestHandler, runner.server, **handler_options)
-    acceptor = Acceptor(tls, create_api_handler if is_public else runner.server)
+    if is_public:
+        acceptor = Acceptor(tls, partial(ApiRequestHandler, runner.server, **handler_options))
+    elif handle_message := application.get(MESSAGE_HANDLER):
+        tls.set_alpn_protocols([ALPN_PROTOCOL])
+        acceptor = Acceptor(tls, partial(_ProtocolSelector, runner.server, handle_message))
+    else:
+        acceptor = Acceptor(tls, runner.server)
 
     async def serve_connections() -> None:
         try:

@@ -12,6 +12,7 @@ import hashlib
 import os
 import re
 import shutil
+import socket
 import tempfile
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -23,6 +24,7 @@ from aiohttp import StreamReader
 from xxhash import xxh3_64
 
 from layerfair._support.device_reads import DAMAGE_ERRORS
+from layerfair._support.sockets import coalesce_reads
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.protocol.uploads import PREFIX_DIGEST_HEADER
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS
@@ -32,6 +34,7 @@ _WRITE_BYTES = 2 << 20
 # Enough to reopen the sender's window. With more, a queued upload would be received whole long
 # before it is stored, and its member would wait that long for the receipt.
 _QUEUED_READ_BYTES = 256 * 1024
+_MAX_COALESCING_SECONDS = 0.25
 _MAX_WRITE_PIECES = 512
 _HASHED_READ_BYTES = 1 << 20
 _PARTIAL_UPLOADS_PER_MEMBER = 2
@@ -70,6 +73,7 @@ class Spool:
     """Stays 0 for a duplicate, which must get its receipt however full the disk is."""
     content_hash: xxh3_64 = field(default_factory=xxh3_64)
     """Of the first `received_size` bytes, as they arrived."""
+    connection: socket.socket | None = None
 
     async def receive_until(self, size: int) -> None:
         """Write the body to the file until it has `size` bytes, or all that the request has."""
@@ -122,16 +126,28 @@ class Spool:
         return self.body.read_nowait(max_size)
 
     async def _read_pieces(self, pieces: list[bytes], byte_count: int) -> None:
-        while byte_count > 0 and len(pieces) < _MAX_WRITE_PIECES:
-            try:
-                async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
-                    piece = self._read_buffered(-1) or await self.body.readany()
-            except TimeoutError:
-                raise RequestError("request_timeout", "the body stopped arriving") from None
+        position, stop = self.received_size, self.received_size + byte_count
+        while position < stop and len(pieces) < _MAX_WRITE_PIECES:
+            piece = self._read_buffered(-1) or await self._wait_for_piece(position)
             if not piece:
                 raise ConnectionResetError("the body ended early")
             pieces.append(piece)
-            byte_count -= len(piece)
+            position += len(piece)
+
+    async def _wait_for_piece(self, position: int) -> bytes:
+        coalesce_reads(self.connection, self.total_size - position)
+        # The last bytes before a stall must reach the file too, for the upload to resume from.
+        timer = asyncio.get_running_loop().call_later(
+            _MAX_COALESCING_SECONDS, coalesce_reads, self.connection, 0
+        )
+        try:
+            async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
+                return await self.body.readany()
+        except TimeoutError:
+            raise RequestError("request_timeout", "the body stopped arriving") from None
+        finally:
+            timer.cancel()
+            coalesce_reads(self.connection, 0)
 
     def _write_pieces(self, pieces: list[bytes]) -> None:
         stop, disk = self.received_size + sum(map(len, pieces)), os.fstatvfs(self.descriptor)

@@ -51,19 +51,19 @@ class ShardNetwork:
     def get_layout(self, reference: ObjectReference) -> Layout:
         return reference.get_layout(self.table.server_count)
 
-    async def append(self, server_index: int, write: ShardWrite, records: bytes) -> None:
+    async def append(self, server_index: int, write: ShardWrite, records: Buffer) -> None:
         if server_index == self.server_index:
             await asyncio.to_thread(self.local.append, write, records)
         else:
-            query = {"write": encode_json(write).decode()}
-            send = partial(self.peers.request, server_index, APPEND_PATH, records, query)
+            parameters = encode_json(write).decode()
+            send = partial(self.peers.transfer, server_index, APPEND_PATH, records, parameters)
             await call_with_duplicate(send, self.table.scale_timeout(DUPLICATE_SECONDS))
 
     async def read_records(self, server_index: int, addresses: list[RecordAddress]) -> Buffer:
         if server_index == self.server_index:
             return await asyncio.to_thread(self.local.read_records, addresses)
         body = encode_json(addresses)
-        return await self.peers.request(server_index, READ_PATH, body, None, _READ_TIMEOUT_SECONDS)
+        return await self.peers.transfer(server_index, READ_PATH, body, "", _READ_TIMEOUT_SECONDS)
 
     async def list_shards(self, server_index: int, query: ShardQuery) -> dict[str, list[int]]:
         if server_index == self.server_index:

@@ -44,9 +44,9 @@ class _RecordSizedSSLObject(ssl.SSLObject):
     def read(self, len: int = 1024, buffer: Any = None) -> Any:
         if self._is_revoked:
             raise ConnectionAbortedError(_REVOKED_MESSAGE)
-        if buffer is not None:
-            return super().read(len, buffer)
         # This runs for every record: calling `super().read` and `min` slows decryption by 7%.
+        if buffer is not None:
+            return self._sslobj.read(len, buffer)
         return self._sslobj.read(len if len < _MAX_RECORD_BYTES else _MAX_RECORD_BYTES)
 
 

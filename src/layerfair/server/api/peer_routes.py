@@ -3,7 +3,7 @@
 import asyncio
 import errno
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
 from aiohttp import web
@@ -24,7 +24,9 @@ from layerfair.rounds.records import get_revision
 from layerfair.rpc import HedgeTimeoutError, PeerError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
 from layerfair.rpc.hedging import SourcesFailedError
+from layerfair.rpc.streams import MAX_BODY_BYTES, Header, Message, MessageHandler
 from layerfair.server.link_probes import create_probe_route
+from layerfair.server.listener import MESSAGE_HANDLER
 from layerfair.server.model_context import ModelContext
 from layerfair.storage import network
 from layerfair.storage.codec import Buffer
@@ -35,28 +37,53 @@ from layerfair.storage.shards import RecordAddress, ShardWrite
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
-_MAX_BODY_BYTES = 256 << 20
+
+
+def _describe_failure(error: Exception, path: str) -> tuple[int, str]:
+    """Return the response's status and text."""
+    if isinstance(error, ObjectLostError):
+        return messages.OBJECT_LOST_STATUS, error.object_id
+    if isinstance(error, HedgeTimeoutError):
+        return messages.SOURCE_TIMEOUT_STATUS, f"{error.body} {error}"
+    if isinstance(error, PeerError):
+        sources = error.body if isinstance(error, SourcesFailedError) else error.server_index
+        return messages.SOURCE_FAILED_STATUS, f"{sources} {error}"
+    if isinstance(error, UnavailableError | OSError):
+        is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
+        return 507 if is_disk_full else 503, str(error)
+    logger.error("%s failed unexpectedly", path, exc_info=error)
+    return 500, repr(error)
 
 
 @web.middleware
 async def _report_failures(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
-    except ObjectLostError as error:
-        return web.Response(status=messages.OBJECT_LOST_STATUS, text=error.object_id)
-    except HedgeTimeoutError as error:
-        return web.Response(status=messages.SOURCE_TIMEOUT_STATUS, text=f"{error.body} {error}")
-    except PeerError as error:
-        sources = error.body if isinstance(error, SourcesFailedError) else error.server_index
-        return web.Response(status=messages.SOURCE_FAILED_STATUS, text=f"{sources} {error}")
-    except (UnavailableError, OSError) as error:
-        is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
-        return web.Response(status=507 if is_disk_full else 503, text=str(error))
     except web.HTTPException:
         raise
     except Exception as error:
-        logger.exception("%s failed unexpectedly", request.path)
-        return web.Response(status=500, text=repr(error))
+        status, text = _describe_failure(error, request.path)
+        return web.Response(status=status, text=text)
+
+
+def create_message_handler(
+    handshake: Handshake, routes: Mapping[str, Callable[[Message], Awaitable[Buffer]]]
+) -> MessageHandler:
+    async def run_route(request: Message) -> tuple[int, Buffer]:
+        path = request.header.path
+        if mismatch := handshake.describe_mismatch(request.header.fields, "the requesting server"):
+            return MISMATCH_STATUS, mismatch.encode()
+        try:
+            return 200, await routes[path](request)
+        except Exception as error:
+            status, text = _describe_failure(error, path)
+            return status, text.encode()
+
+    async def handle_request(request: Message) -> Message:
+        status, body = await run_route(request)
+        return Message(Header(handshake.response_headers, status=status), body)
+
+    return handle_request
 
 
 def create_route(
@@ -84,7 +111,7 @@ def _create_application(context: ModelContext, routes: list[web.RouteDef]) -> we
         return response
 
     application = web.Application(
-        middlewares=[verify_peer, _report_failures], client_max_size=_MAX_BODY_BYTES
+        middlewares=[verify_peer, _report_failures], client_max_size=MAX_BODY_BYTES
     )
     application.add_routes([*routes, create_probe_route()])
     return application
@@ -94,12 +121,13 @@ def create_peer_application(context: ModelContext) -> web.Application:
     """Bulk data, served by every HTTP worker."""
     store = context.node.network.local
 
-    async def append_records(request: web.Request) -> web.Response:
-        write = decode_json(ShardWrite, request.query["write"].encode())
-        await asyncio.to_thread(store.append, write, await request.content.read())
-        return web.Response()
+    async def append_records(request: Message) -> Buffer:
+        write = decode_json(ShardWrite, request.header.parameters.encode())
+        await asyncio.to_thread(store.append, write, request.body)
+        return b""
 
-    async def read_records(addresses: list[RecordAddress]) -> Buffer:
+    async def read_records(request: Message) -> Buffer:
+        addresses = decode_json(list[RecordAddress], bytes(request.body))
         return await asyncio.to_thread(store.read_records, addresses)
 
     async def list_shards(query: network.ShardQuery) -> Buffer:
@@ -111,17 +139,20 @@ def create_peer_application(context: ModelContext) -> web.Application:
     async def send_payloads(request: messages.PayloadsRequest) -> Buffer:
         return await asyncio.to_thread(read_payloads, context.node.scratch, request)
 
-    return _create_application(
+    application = _create_application(
         context,
         [
-            web.post(network.APPEND_PATH, append_records),
-            create_route(network.READ_PATH, list[RecordAddress], read_records),
             create_route(network.LIST_PATH, network.ShardQuery, list_shards),
             create_route(messages.PAYLOADS_PATH, messages.PayloadsRequest, send_payloads),
             create_route(DIGEST_PATH, DigestQuery, compute_digest),
             create_route(OUTCOME_PATH, OutcomeQuery, context.lookup.answer_query),
         ],
     )
+    application[MESSAGE_HANDLER] = create_message_handler(
+        Handshake(context.node.config, context.schema_version),
+        {network.APPEND_PATH: append_records, network.READ_PATH: read_records},
+    )
+    return application
 
 
 def create_control_application(

@@ -92,9 +92,9 @@ async def put_update(request: web.Request) -> web.Response:
         await ensure_disk_space(context.node, size)
 
     async with open_spool(directory, path, request.content, extent) as spool:
+        spool.connection = request.get_extra_info("socket")
         file = await open_update_file(context.schema, spool)
-        slots, connection = request.app[INGEST_SLOTS], request.get_extra_info("socket")
-        stream = UpdateStream(submission, spool, file, slots, connection)
+        stream = UpdateStream(submission, spool, file, request.app[INGEST_SLOTS])
         if outcome is None:
             receipt = await ingest_update(
                 context, submission, snapshot, spool, stream, extent.offset > 0
