@@ -2,6 +2,7 @@ import itertools
 import random
 
 import pytest
+from pyeclib.ec_iface import ECDriver
 
 from layerfair.storage.codec import encode_stripes, recover_fragments, unwrap_record
 from layerfair.storage.layout import CODEC_HEADER_BYTES, MAX_CHUNK_BYTES, get_layout
@@ -121,3 +122,24 @@ def test_durability_check_agrees_with_enumeration_of_losses():
         outcomes.add(expected := survives_any_minority(placement, 5))
         assert is_durable(placement, 5) == expected
     assert outcomes == {True, False}
+
+
+@pytest.mark.parametrize("server_count", range(1, 16))
+@pytest.mark.parametrize("chunk_size", [256, 1088, 17408])
+def test_fragments_equal_those_of_pyeclib(server_count, chunk_size):
+    """Earlier releases stored pyeclib's fragments, and pyeclib decodes these."""
+    generator, data_count = random.Random(server_count), server_count // 2 + 1
+    content = generator.randbytes(5 * data_count * chunk_size - generator.randrange(chunk_size))
+    layout, stripes = get_layout(len(content), server_count, chunk_size), range(2, 5)
+    driver = ECDriver(k=data_count, m=server_count + 3 - data_count, ec_type="isa_l_rs_cauchy")
+    for shard_count in (1, server_count, server_count + 3):
+        shard_indexes = generator.sample(range(server_count + 3), shard_count)
+        batch = content[slice(*layout.get_byte_range(stripes))]
+        shards = encode_stripes("object", layout, stripes, batch, shard_indexes)
+        for offset, stripe_index in enumerate(stripes):
+            stripe = content[stripe_index * layout.stripe_size :][: layout.stripe_size]
+            expected = driver.encode(stripe.ljust(layout.stripe_size, b"\0"))
+            for index in shard_indexes:
+                record = get_record(layout, shards[index], offset)
+                fragment = unwrap_record("object", index, stripe_index, record)
+                assert bytes(fragment) == expected[layout.get_fragment_index(index, stripe_index)]
