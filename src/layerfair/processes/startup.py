@@ -67,9 +67,23 @@ def _trim_heap_periodically() -> None:
         libc.malloc_trim(0)
 
 
+def _is_worth_logging(record: logging.LogRecord) -> bool:
+    """Omit uvloop's error about a connection attempt that was cancelled as its handshake ended.
+
+    Its TLS layer then writes to the socket that the cancellation has closed.
+    """
+    error = record.exc_info[1] if record.exc_info else None
+    return not (
+        isinstance(error, RuntimeError)
+        and str(error).endswith("the handler is closed")
+        and record.getMessage().startswith("Fatal error on SSL protocol")
+    )
+
+
 def configure_logging(config: ServerConfig) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonFormatter(config.address.name))
+    handler.addFilter(_is_worth_logging)
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
 
 
