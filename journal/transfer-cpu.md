@@ -37,6 +37,38 @@ The roofline of 55 ms was therefore wrong for these VMs. Sending and receiving t
 and nothing else took 65-72 ms on the busy machine, where a whole upload took 210-240. With the member's 13 MB,
 the files and the hashes, the floor is about half of the measured time.
 
+## Messages instead of HTTP, and fewer wake-ups
+
+In a burst on five servers, an upload cost the HTTP workers 217-238 ms. Of its 54 HTTP requests, 42 were for metadata. The interpreter had
+36% of the samples, the kernel 27%, libc 17%, OpenSSL 11%, and the hashes and ISA-L 4%. The machine's load average was 80-170 on 32 cores, which
+inflates every figure here: a prototype of blocking threads without HTTP, metadata or a spool took 94 ms (86-99), against 63-81 at a load of 25-60.
+
+The first comparison, of whole bursts on three shared cores, was a tie at 237-240 ms: metadata and overload hid the change. The table therefore has
+`benchmarks/uploads.py` with metadata replies replaced by constants, and two uploads at a time. The clusters ran side by side and took turns.
+
+| Change, in ms of CPU an upload | Before | After | Kept |
+|---|---|---|---|
+| Shards as length-prefixed messages, decrypted into their final buffer and encrypted 256 KiB at a time. Five servers, five bursts | 152 (146-177) | 138 (124-168) | Yes |
+| Parity by ISA-L in place, instead of through pyeclib's copies. The same series | 138 (124-168) | 130 (122-142) | Yes |
+| The same alone, for 3, 5, 9 and 15 servers: medians of seven | 8.1, 8.8, 10.7, 12.2 | 7.0, 6.5, 7.3, 8.7 | |
+| `SO_RCVLOWAT` of up to 192 KiB. One server with its metadata, and members paced to 40 Mbit/s with 1,448-byte segments, three bursts | 170 (167-203) | 112 (111-147) | Yes |
+
+Loopback benchmarks hide the last cost. A real member's packets arrive a few at a time, and each wake-up costs a system call, an exception
+in `ssl` and, once a record is complete, a pass through aiohttp. The mark never exceeds the bytes that must still arrive. For a member it
+is dropped after 0.25 s, so that a stalled upload resumes from its last record.
+
+The messages share `peer_port` and its mutual TLS, selected by ALPN, so no firewall rule changes. Up to eight connections from a process to each
+server stay open between rounds, with TCP keepalive. The stored records are byte for byte pyeclib's.
+
+| Not built | Why |
+|---|---|
+| Blocking threads with `SSLSocket` | It makes several system calls and releases the GIL for each 16 KiB record, and measured slower above. Cancellation, hedging and revocation would be written a second time. |
+| Segments instead of shard files, and `O_DIRECT` | Opening and syncing files is 3.5% of the remaining samples, and writing them and the spool 10%. That does not pay for a new stored format. |
+| No spool for fast uploads | An estimated 15-20 ms. Another worker could not report or resume such an upload. |
+| One shared buffer for downloads | Reading and verifying a step from the page cache is an estimated 2.5 ms of 21. |
+
+What remains is flat: the kernel 35% (sockets 10%), the interpreter 24%, copies 13%, OpenSSL 16%, and the hashes 5%.
+
 ## Small uploads
 
 With 600 updates of 50,000 parameters at once, TLS handshakes between servers took 45% of the HTTP workers' CPU
