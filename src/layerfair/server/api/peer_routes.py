@@ -39,7 +39,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 
-def _describe_failure(error: Exception, path: str) -> tuple[int, str]:
+def _describe_failure(error: Exception) -> tuple[int, str]:
     """Return the response's status and text."""
     if isinstance(error, ObjectLostError):
         return messages.OBJECT_LOST_STATUS, error.object_id
@@ -51,7 +51,7 @@ def _describe_failure(error: Exception, path: str) -> tuple[int, str]:
     if isinstance(error, UnavailableError | OSError):
         is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
         return 507 if is_disk_full else 503, str(error)
-    logger.error("%s failed unexpectedly", path, exc_info=error)
+    logger.error("a peer's request failed unexpectedly", exc_info=error)
     return 500, repr(error)
 
 
@@ -62,7 +62,7 @@ async def _report_failures(request: web.Request, handler: Handler) -> web.Stream
     except web.HTTPException:
         raise
     except Exception as error:
-        status, text = _describe_failure(error, request.path)
+        status, text = _describe_failure(error)
         return web.Response(status=status, text=text)
 
 
@@ -76,7 +76,7 @@ def create_message_handler(
         try:
             return 200, await routes[path](request)
         except Exception as error:
-            status, text = _describe_failure(error, path)
+            status, text = _describe_failure(error)
             return status, text.encode()
 
     async def handle_request(request: Message) -> Message:
