@@ -4,23 +4,23 @@ etcd takes a damaged or missing end of the log for a torn write, and silently dr
 """
 
 import asyncio
-import struct
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import google_crc32c
 
-from layerfair._support.files import delete_file
+from layerfair._support.files import delete_file, sync_descriptor
 
-_FRAME_HEADER = struct.Struct("<Q")
+_FRAME_HEADER_BYTES = 8
 _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 3, 4, 5
 _INDEX_FIELD_BY_RECORD = {_ENTRY_RECORD: 3, _SNAPSHOT_RECORD: 1}
 _TERM_FIELD = 2
 _RECORDS_PER_YIELD = 1000
 _PAGE_BYTES = 4096
 _MAX_RECORD_BYTES = 2**26
+_MAX_TAIL_RECORD_COUNT = 2000  # For one call, since parsing holds the GIL.
 
 
 class LogEnd(NamedTuple):
@@ -40,7 +40,7 @@ class LogEnd(NamedTuple):
         used_size = len(self.content.rstrip(b"\0"))
         if used_size <= self.offset:
             return False
-        start = self.offset + _FRAME_HEADER.size
+        start = self.offset + _FRAME_HEADER_BYTES
         size = int.from_bytes(self.content[self.offset : start - 1], "little")
         if used_size + -used_size % _PAGE_BYTES >= start + size or size > _MAX_RECORD_BYTES:
             return True
@@ -77,6 +77,13 @@ def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
     return integers, data
 
 
+def _decode_frame_header(header: bytes) -> tuple[int, int]:
+    """Return the record's size, without and with its padding. Both are 0 in unused space."""
+    value = int.from_bytes(header, "little")
+    size = value & (2**56 - 1)
+    return size, size + (value >> 56 & 7 if value >> 63 else 0)
+
+
 class _LogReader:
     """Follows the running CRC-32C through consecutive segments."""
 
@@ -98,6 +105,11 @@ class _LogReader:
             for record_type in _INDEX_FIELD_BY_RECORD
         )
 
+    def get_last_entry(self) -> tuple[int, int]:
+        """Return the term and the index of the last entry record."""
+        fields, _ = _decode_message(self._last_records.get(_ENTRY_RECORD, b""))
+        return fields.get(_TERM_FIELD, 0), fields.get(_INDEX_FIELD_BY_RECORD[_ENTRY_RECORD], 0)
+
     def has_only_header(self) -> bool:
         """A new log's header ends with a snapshot at index 0. A vote would add a state record."""
         has_header = _SNAPSHOT_RECORD in self._last_records
@@ -106,13 +118,14 @@ class _LogReader:
     async def read_segment(self, content: bytes) -> bool:
         """Return False at the first invalid record."""
         self.offset = offset = record_count = 0
-        while offset + _FRAME_HEADER.size <= len(content):
-            (header,) = _FRAME_HEADER.unpack_from(content, offset)
-            if header == 0:  # The preallocated remainder.
+        while offset + _FRAME_HEADER_BYTES <= len(content):
+            header = content[offset : offset + _FRAME_HEADER_BYTES]
+            if not any(header):  # The preallocated remainder.
                 break
-            size, offset = header & (2**56 - 1), offset + _FRAME_HEADER.size
-            end_offset = offset + size + (header >> 56 & 7 if header >> 63 else 0)
-            if end_offset > len(content) or not self._read_record(content[offset : offset + size]):
+            size, padded_size = _decode_frame_header(header)
+            offset += _FRAME_HEADER_BYTES
+            end_offset = offset + padded_size
+            if end_offset > len(content) or not self.read_record(content[offset : offset + size]):
                 return False
             self.offset = offset = end_offset
             record_count += 1
@@ -120,23 +133,64 @@ class _LogReader:
                 await asyncio.sleep(0)
         return record_count > 0
 
-    def _read_record(self, record: bytes) -> bool:
+    def read_record(self, record: bytes) -> bool:
+        """Return False, and keep the state, if the record is invalid."""
         try:
             integers, data = _decode_message(record)
         except IndexError:
             return False
         record_type, checksum = integers.get(1, 0), integers.get(2, 0)
-        if record_type == _CHECKSUM_RECORD and self._checksum is None:
-            self._checksum = checksum  # Of the segments that etcd has deleted.
-        self._checksum = google_crc32c.extend(self._checksum or 0, data)
-        if checksum != self._checksum or not 1 <= record_type <= _SNAPSHOT_RECORD:
+        previous = self._checksum
+        if record_type == _CHECKSUM_RECORD and previous is None:
+            previous = checksum  # Of the earlier segments, which etcd may have deleted.
+        expected = google_crc32c.extend(previous or 0, data)
+        if checksum != expected or not 1 <= record_type <= _SNAPSHOT_RECORD:
             return False
-        self._last_records[record_type] = data
+        self._checksum, self._last_records[record_type] = checksum, data
         return True
 
 
 def _list_segments(etcd_directory: Path) -> list[Path]:
     return sorted(etcd_directory.glob("member/wal/*.wal"))
+
+
+class LogTail:
+    """Follows the last segment during one run of etcd, which only appends to it."""
+
+    def __init__(self, etcd_directory: Path) -> None:
+        self._etcd_directory = etcd_directory
+        self._path: Path | None = None
+        self._reader = _LogReader()
+
+    def sync_entry(self, term: int, index: int) -> bool:
+        """Return whether the log ends in `term`, at `index` or later, and make it durable if so.
+
+        It then equals the log of that term's leader, which has every earlier committed entry.
+        Only one thread may call this at a time.
+        """
+        with suppress(IndexError, OSError):
+            if (path := _list_segments(self._etcd_directory)[-1]) != self._path:
+                self._path, self._reader = path, _LogReader()
+            with path.open("rb") as file:
+                is_at_end = self._read_new_records(file)
+                last_term, last_index = self._reader.get_last_entry()
+                if is_at_end and last_term == term and last_index >= index:
+                    sync_descriptor(file.fileno())
+                    return True
+        return False
+
+    def _read_new_records(self, file: BinaryIO) -> bool:
+        """Return False if records remain, which may overwrite the entries that were read."""
+        file.seek(self._reader.offset)
+        for _ in range(_MAX_TAIL_RECORD_COUNT):
+            size, padded_size = _decode_frame_header(file.read(_FRAME_HEADER_BYTES))
+            if size == 0:
+                return True
+            record = file.read(min(padded_size, _MAX_RECORD_BYTES))
+            if len(record) < padded_size or not self._reader.read_record(record[:size]):
+                return False
+            self._reader.offset += _FRAME_HEADER_BYTES + padded_size
+        return False
 
 
 def read_log_extent(etcd_directory: Path) -> tuple[str, int]:

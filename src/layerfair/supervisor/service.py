@@ -46,6 +46,7 @@ from layerfair.supervisor.file_scrub import DatabaseCheck
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.log_recorder import LogRecorder
 from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
+from layerfair.supervisor.position_schedule import PublicationSchedule
 from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.quota import QuotaMaintainer
 from layerfair.supervisor.rejoin import add_learner, announce_address, promote_learner
@@ -236,7 +237,7 @@ class _Supervisor:
         scrubber = Scrubber(
             self._config, self._peers, store, self._condition, file_check, provenance
         )
-        log_recorder = LogRecorder(store, self._disk.copies)
+        log_recorder = LogRecorder(store, self._disk.copies, get_etcd_directory(self._config))
         self._scrubber, self._log_recorder = scrubber, log_recorder
         tasks = [
             asyncio.create_task(self._maintain_member(store, record, scrubber)),
@@ -409,6 +410,7 @@ class _Supervisor:
         wait_log = WaitLog("reach a majority of servers")
         state: etcd_cluster.ClusterState | None = None
         raft_term, advanced_at, log_index = None, 0.0, record.log_index
+        schedule, previous_index = PublicationSchedule(IDLE_RECORD_INTERVAL_SECONDS), 0
         while True:
             try:
                 status = await store.gateway.read_status()
@@ -418,10 +420,13 @@ class _Supervisor:
                     state = await etcd_cluster.read_cluster_state(
                         store, revision if state else None
                     )
+                # etcd syncs the entries that it has counted before it counts a later one.
+                if (raft_index := int(status["raftIndex"])) > previous_index:
+                    log_index, previous_index = max(log_index, previous_index), raft_index
+                is_new_term = previous is None or status.get("raftTerm") != raft_term
                 is_due = (
-                    previous is None
-                    or state.has_other_writes_since(previous)
-                    or status.get("raftTerm") != raft_term
+                    is_new_term
+                    or (previous is not None and state.has_other_writes_since(previous))
                     or time.monotonic() - advanced_at >= IDLE_RECORD_INTERVAL_SECONDS
                 )
                 if is_due or state is not previous:
@@ -431,13 +436,15 @@ class _Supervisor:
                     await self._disk.save_record(record)
                 if is_due:
                     raft_term, advanced_at = status.get("raftTerm"), time.monotonic()
-                if is_due and not self._condition.is_blocked:  # A retry would add Raft entries.
+                    schedule.request_publication(is_urgent=is_new_term)
+                # A retry would add Raft entries.
+                if schedule.start_publication(time.monotonic()) and not self._condition.is_blocked:
                     if await etcd_cluster.publish_position(
                         confirmed_store, state, record, self._peers.is_migrated()
                     ):
                         committed_position = record.position
                     # etcd has synced the entries that were committed before that request.
-                    log_index = int(status["raftIndex"])
+                    log_index = raft_index
                 if previous is None:  # A disk that was moved to a new machine needs no rejoin.
                     await announce_address(self._config, self._peers, store, record.member_id)
                 wait_log = WaitLog("reach a majority of servers")
