@@ -43,6 +43,8 @@ _MIN_WAIT_SECONDS = 0.01
 _MAX_WAIT_SECONDS = 0.5
 # The state is read again at this age, in case a watch has stalled.
 _MAX_STATE_AGE_SECONDS = 10.0
+# The state is also read again once this share of the round's update count has been written.
+_COUNT_TOLERANCE = 0.05
 _STATE_KEYS = (*transitions.STATE_KEYS, keys.SEAL, keys.SUSPENSION)
 _RETRY_SECONDS = 0.1
 # After a failed stage, the reports that show its cause precede the next attempt.
@@ -159,6 +161,8 @@ class Coordinator:
     async def _wait_for_progress(self, state: RoundState, state_snapshot: Snapshot) -> None:
         """Return when `state` has changed, or when a transition from it has become due."""
         metadata, revision, read_at = self.term.metadata, state_snapshot.revision, time.monotonic()
+        prefixes = _get_counted_prefixes(state)
+        key_count = 1 + int(_COUNT_TOLERANCE * state.update_count)
         while time.monotonic() - read_at < _MAX_STATE_AGE_SECONDS:
             self._idle_seconds = 0.0
             open_seconds, published_seconds = self._measure_ages(state)
@@ -168,7 +172,7 @@ class Coordinator:
             await self._precomputer.start_pass_if_due(state, open_seconds)
             if await self._wait_for_trigger(
                 state, revision, open_seconds, published_seconds
-            ) or await metadata.wait_for_change(_get_counted_prefixes(state), revision, 0):
+            ) or await metadata.wait_for_change(prefixes, revision, 0, key_count):
                 break
         await asyncio.sleep(read_at + _MIN_WAIT_SECONDS - time.monotonic())
 

@@ -15,6 +15,10 @@ from layerfair.storage.maintenance import ShardMaintainer
 from layerfair.storage.scrubber import ShardScrubber
 
 _MAINTENANCE_SECONDS = 1.0
+# Every upload changes the catalog, which all servers then read. While no shard is missing, a large
+# catalog is read less often.
+_COMPLETE_OBJECTS_PER_SECOND = 200
+_MAX_COMPLETE_PAUSE_SECONDS = 10.0
 
 
 class StorageTasks:
@@ -73,7 +77,11 @@ class StorageTasks:
             else maintainer.objects
         )
         await asyncio.to_thread(self._node.scratch.delete_decoded_except, needed_ids)
-        await asyncio.sleep(len(maintainer.objects) / SCANNED_OBJECTS_PER_SECOND)
+        object_count, pause_seconds = len(maintainer.objects), 0.0
+        if are_all_complete and not maintainer.missing_shard_count:
+            pause_seconds = object_count / _COMPLETE_OBJECTS_PER_SECOND
+        pause_seconds = min(pause_seconds, _MAX_COMPLETE_PAUSE_SECONDS)
+        await asyncio.sleep(max(pause_seconds, object_count / SCANNED_OBJECTS_PER_SECOND))
 
     async def _verify_shards(self) -> None:
         scrubber = self._scrubber
