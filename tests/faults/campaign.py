@@ -24,6 +24,7 @@ from faults.summary import RESULT_FILE_NAME, format_summary
 from faults.testbed import assert_compact_rounds, get_name, start_testbed
 from faults.topology_scenarios import MAX_WAIT_SECONDS, TOPOLOGY_SCENARIOS
 from faults.training_members import TrainingWorkload
+from support.injection import Injector
 from support.sketches import force_sketches
 
 from layerfair.verification import Fault, check_history, load_history
@@ -40,6 +41,7 @@ def parse_arguments():
     parser.add_argument("--seconds", type=float, help="start no fault after this time")
     parser.add_argument("--hold-seconds", type=float, default=30, help="for each topology")
     parser.add_argument("--sketched", action="store_true", help="as with hundreds of members")
+    parser.add_argument("--merged", action="store_true", help="metadata, as with many members")
     parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -105,8 +107,11 @@ def inject_schedule(arguments, testbed, workload):
 def run_campaign(arguments):
     directory = arguments.directory.absolute()
     directory.mkdir(parents=True)
+    constants = {"server.metadata_forwarding.MIN_MEMBER_COUNT": 0} if arguments.merged else {}
     if arguments.sketched:
-        force_sketches(directory, pytest.MonkeyPatch())
+        force_sketches(directory, pytest.MonkeyPatch(), constants)
+    elif constants:
+        Injector(directory, pytest.MonkeyPatch(), constants=constants)
     has_topologies = TOPOLOGY_SCENARIOS.keys() & (arguments.kinds or TOPOLOGY_SCENARIOS)
     training_count = arguments.servers if has_topologies else 0
     with start_testbed(

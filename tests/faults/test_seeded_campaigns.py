@@ -40,6 +40,10 @@ def test_promises_hold_with_sketches_and_compiled_kernels(tmp_path):
     run_campaign(tmp_path, 3, 11, kinds, "--sketched", "--parameters", 600_000)
 
 
+def test_promises_hold_with_merged_metadata_requests(tmp_path):
+    run_campaign(tmp_path, 3, 12, ["deposed_etcd_leader", "paused_control"], "--merged")
+
+
 @pytest.mark.parametrize(
     ("seed", "kinds"),
     [

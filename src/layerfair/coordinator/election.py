@@ -38,16 +38,24 @@ class Election:
     is_deployment_initialized: bool = False
     _succession: CoordinatorSuccession = field(default_factory=CoordinatorSuccession)
     _term_revision: int = 0
+    _read_revision: int = 0
     _task: asyncio.Task[None] | None = None
 
     async def read_term(self) -> None:
         """Learn the stored term, and resign if it is a later one than this server's."""
         snapshot = await self.metadata.read(keys.TERM, keys.PUBLISHED)
         self.is_deployment_initialized = snapshot.get(keys.PUBLISHED) is not None
+        self._read_revision = snapshot.revision
         revision = get_revision(snapshot, keys.TERM)
         is_own = find_record(snapshot, keys.TERM, int) == self.server_index
         self._succession.record_stored_term(revision, is_own, time.monotonic())
         self._resign_if_deposed(revision)
+
+    async def is_read_due(self) -> bool:
+        """Return whether `read_term` may learn something new. This makes no request."""
+        return not self.is_deployment_initialized or await self.metadata.wait_for_change(
+            keys.TERM, self._read_revision, 0
+        )
 
     def add_claim(self, report: ServerHealth) -> ServerHealth:
         """Add the terms and the participants to this server's next report."""

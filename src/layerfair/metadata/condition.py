@@ -10,6 +10,7 @@ class MetadataCondition(ctypes.Structure):
         ("is_blocked", ctypes.c_bool),  # No request may use the local etcd member.
         ("verified_inode", ctypes.c_uint64),  # Of the database; 0 while it is unverified.
         ("is_comparison_due", ctypes.c_bool),  # A peer's member has returned other entries.
+        ("slow_request_count", ctypes.c_int64),  # Also counts failures. Only changes matter.
         ("discard_count", ctypes.c_int64),  # Damaged databases that requests may have used.
         ("activation_nonce", ctypes.c_uint64),  # 0 unless this empty server can be activated.
         ("is_activation_requested", ctypes.c_bool),  # The authority has signed that nonce.

@@ -7,28 +7,45 @@ can therefore succeed or fail on that member alone.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Protocol
 
 from layerfair._support.quorum import get_majority_count
 from layerfair.errors import UnavailableError
 from layerfair.metadata.condition import MetadataCondition
-from layerfair.metadata.etcd import AppliedStateReader, EtcdStore
+from layerfair.metadata.etcd import AppliedStateReader, EtcdStore, is_small_read
 from layerfair.metadata.gateway import EtcdGateway, FutureRevisionError
+from layerfair.metadata.grouping import can_be_grouped
 from layerfair.metadata.hedging import HedgedRequests, discard_task
 from layerfair.metadata.store import Entry, Range, Snapshot, Transaction, normalize_ranges
 
 MIN_HEDGE_DELAY_SECONDS = 0.05
+_SLOW_REQUEST_SECONDS = 0.5
 
 
 class RevisionRecorder(Protocol):
     async def record_revision(self, revision: int) -> None:
         """Return once no reverted disk can undo `revision` unnoticed, or raise UnavailableError."""
 
+    def prefer_peers(self, peer_indexes: list[int]) -> None:
+        """Ask the peers in this order, since those that confirm a result record it anyway."""
+
     async def record_on_server(self, server_index: int, revision: int) -> None:
         """Raise UnavailableError if that server's database is an unverified copy of another."""
 
     async def close(self) -> None: ...
+
+
+class Forwarder(Protocol):
+    """Has another process, of any server, run a request through `execute_batch`."""
+
+    failure: str | None
+
+    async def read(self, ranges: list[Range]) -> Snapshot: ...
+
+    async def commit(self, transaction: Transaction) -> int | None: ...
 
 
 class ConfirmedStore(EtcdStore):
@@ -51,6 +68,7 @@ class ConfirmedStore(EtcdStore):
         recorder: RevisionRecorder,
     ) -> None:
         super().__init__(gateway)
+        self.forwarder: Forwarder | None = None
         self._condition = condition
         self._get_peer_store = get_peer_store
         self._recorder = recorder
@@ -60,26 +78,81 @@ class ConfirmedStore(EtcdStore):
 
     async def read(self, *ranges: Range | str) -> Snapshot:
         requested = normalize_ranges(ranges)
-        return await self._confirm_snapshot(requested, super().read(*requested), time.monotonic())
+        with self._count_if_slow():
+            if (forwarder := self._get_usable_forwarder()) and is_small_read(requested):
+                with suppress(UnavailableError):
+                    return await forwarder.read(requested)
+            read_local = super().read(*requested)
+            return await self._confirm_snapshot(requested, read_local, time.monotonic())
 
     async def commit(self, transaction: Transaction) -> int | None:
         """A transaction is atomic, so members that agree on its puts had the same outcome.
 
         Without a put, the compared keys show the outcome.
         """
+        with self._count_if_slow():
+            if (forwarder := self._get_usable_forwarder()) and can_be_grouped(transaction):
+                transaction.validate()
+                return await forwarder.commit(transaction)
+            start_time = time.monotonic()
+            revision = await super().commit(transaction)
+            ranges = normalize_ranges(transaction.puts or transaction.expected_revisions)
+            # A peer that has not yet applied the transaction would confirm that it had no effect.
+            needs_barrier = revision is None or not transaction.puts
+            outcome = self._read_outcome(transaction, ranges, revision)
+            await self._confirm_snapshot(ranges, outcome, start_time, needs_barrier)
+            return revision
+
+    async def execute_batch(
+        self, transactions: Sequence[Transaction], read_ranges: Sequence[Range]
+    ) -> tuple[list[int | None], Snapshot]:
+        """Commit one group of `group_transactions` and then read, with one confirmation for all.
+
+        `read_ranges` are those of small reads. The snapshot also has the keys of all puts, which
+        show each transaction's outcome as in `commit`.
+        """
+        ranges = normalize_ranges([*read_ranges, *(key for t in transactions for key in t.puts)])
         start_time = time.monotonic()
-        revision = await super().commit(transaction)
-        ranges = normalize_ranges(transaction.puts or transaction.expected_revisions)
-        # A peer that has not yet applied the transaction would confirm that it had no effect.
-        needs_barrier = revision is None or not transaction.puts
-        outcome = self._read_outcome(transaction, ranges, revision)
-        await self._confirm_snapshot(ranges, outcome, start_time, needs_barrier)
-        return revision
+        revisions: list[int | None] = []
+        read_local: Awaitable[Snapshot]
+        with self._count_if_slow():
+            if transactions:
+                revisions, snapshot = await self._commit_and_read(transactions, ranges)
+                read_local = asyncio.sleep(0, snapshot)
+            else:
+                read_local = self.read_merged(*ranges)
+            return revisions, await self._confirm_snapshot(
+                ranges, read_local, start_time, needs_barrier=None in revisions, is_merged=True
+            )
 
     async def close(self) -> None:
+        self._peer_requests.close()
         await asyncio.gather(
             super().close(), self._recorder.close(), *(store.close() for store in self._peer_stores)
         )
+
+    def _get_usable_forwarder(self) -> Forwarder | None:
+        """A server whose own member may not be used answers no request."""
+        forwarder = self.forwarder
+        return (
+            None if self._condition.is_blocked or not forwarder or forwarder.failure else forwarder
+        )
+
+    @contextmanager
+    def _count_if_slow(self) -> Iterator[None]:
+        """The control process then probes the metadata, which it otherwise does only rarely."""
+
+        def count_request() -> None:
+            self._condition.slow_request_count += 1
+
+        timer = asyncio.get_running_loop().call_later(_SLOW_REQUEST_SECONDS, count_request)
+        try:
+            yield
+        except UnavailableError:
+            count_request()
+            raise
+        finally:
+            timer.cancel()
 
     async def _read_outcome(
         self, transaction: Transaction, ranges: list[Range], revision: int | None
@@ -95,23 +168,27 @@ class ConfirmedStore(EtcdStore):
         read_local: Awaitable[Snapshot],
         start_time: float,
         needs_barrier: bool = False,
+        is_merged: bool = False,
     ) -> Snapshot:
         """Return the result of `read_local` once enough peers have confirmed and recorded it."""
         local_task, has_mismatch = asyncio.ensure_future(read_local), False
-        equal_indexes = []
+        equal_indexes, is_confirmed = [], False
 
         async def confirm_on_peer(server_index: int) -> None:
             nonlocal has_mismatch
             self._peer_stores.add(peer := self._get_peer_store(server_index))
             if needs_barrier:
                 await peer.apply_committed_entries()
-            remote = await peer.read(*ranges)
+            read_remote = partial(peer.read_merged if is_merged else peer.read, *ranges)
+            remote = await read_remote()
+            if is_confirmed:  # This is a surplus request.
+                return
             local = await asyncio.shield(local_task)
             task = asyncio.create_task(
                 self._recorder.record_on_server(server_index, local.revision)
             )
             try:
-                if not await self._is_same_history(ranges, local, peer, remote):
+                if not await self._is_same_history(local, peer, remote, read_remote):
                     has_mismatch = True
                     raise UnavailableError(f"etcd at {peer.gateway.url} has other entries")
                 equal_indexes.append(server_index)
@@ -127,9 +204,9 @@ class ConfirmedStore(EtcdStore):
             await self._recorder.record_revision((await asyncio.shield(local_task)).revision)
 
         record_task = asyncio.create_task(record_revision())
-        is_confirmed = False
         try:
             await self._peer_requests.wait_for_replies(confirm_on_peer, wait_for_hedge_delay)
+            self._recorder.prefer_peers(self._peer_requests.server_indexes)
             await record_task
             is_confirmed = True
         except UnavailableError as error:
@@ -150,7 +227,11 @@ class ConfirmedStore(EtcdStore):
         return local_task.result()
 
     async def _is_same_history(
-        self, ranges: list[Range], local: Snapshot, peer: AppliedStateReader, remote: Snapshot
+        self,
+        local: Snapshot,
+        peer: AppliedStateReader,
+        remote: Snapshot,
+        read_remote: Callable[[], Awaitable[Snapshot]],
     ) -> bool:
         """Return whether the snapshots are equal, or a write between them explains the difference.
 
@@ -158,9 +239,10 @@ class ConfirmedStore(EtcdStore):
         """
         try:
             if remote.revision < local.revision:
-                remote = await peer.read_at_least(local.revision, ranges)
+                remote = await peer.read_at_least(local.revision, read_remote)
             if remote.results == local.results or remote.revision == local.revision:
                 return remote.results == local.results
+            ranges = list(local.results)
             at_local_revision = await peer.read_committed_revision(local.revision, ranges)
             at_remote_revision = await self.read_committed_revision(remote.revision, ranges)
         except FutureRevisionError:

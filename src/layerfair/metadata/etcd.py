@@ -8,7 +8,7 @@ import asyncio
 import re
 import time
 from base64 import b64decode, b64encode
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from typing import ClassVar
 
@@ -120,6 +120,12 @@ def _encode_transaction(transaction: Transaction) -> Json:
     return {"compare": comparisons, "success": operations}
 
 
+def is_small_read(ranges: Sequence[Range]) -> bool:
+    return len(ranges) <= MAX_BATCHED_RANGES and all(
+        item.count_only or not item.is_prefix for item in ranges
+    )
+
+
 def parse_alarms(status: Json) -> list[str]:
     return sorted(set(re.findall(r"alarm:\s*(\w+)", " ".join(status.get("errors", ())))))
 
@@ -140,11 +146,11 @@ class EtcdStore:
 
     async def read(self, *ranges: Range | str) -> Snapshot:
         requested = normalize_ranges(ranges)
-        if len(requested) > MAX_BATCHED_RANGES or any(
-            item.is_prefix and not item.count_only for item in requested
-        ):
-            return await self._read_large(requested)
-        return await self._read_small(requested)
+        return await (self._read_small if is_small_read(requested) else self._read_large)(requested)
+
+    async def read_merged(self, *ranges: Range) -> Snapshot:
+        """Read the distinct ranges of several small reads in one request."""
+        return await self._read_small(list(ranges))
 
     async def read_at_revision(self, revision: int, *ranges: Range) -> Snapshot:
         """Read a revision that the member has applied. This adds no entry to the Raft log."""
@@ -182,20 +188,30 @@ class EtcdStore:
             await self.gateway.close()
 
     async def _commit_group(self, transactions: Sequence[Transaction]) -> list[int | None]:
+        return (await self._commit_and_read(transactions, []))[0]
+
+    async def _commit_and_read(
+        self, transactions: Sequence[Transaction], ranges: list[Range]
+    ) -> tuple[list[int | None], Snapshot]:
+        """Apply independent `transactions` and then read `ranges`, in one Raft entry."""
         timeout = REQUEST_TIMEOUT_SECONDS + sum(
             item.count_bytes() / MIN_COMMIT_BYTES_PER_SECOND
             + item.count_operations() / MIN_COMMIT_OPERATIONS_PER_SECOND
             for item in transactions
         )
         bodies = [_encode_transaction(item) for item in transactions]
-        if len(bodies) == 1:
+        if len(bodies) == 1 and not ranges:
             results = [reply := await self.gateway.call("kv/txn", bodies[0], timeout)]
+            range_responses = []
         else:
-            body = {"success": [{"request_txn": item} for item in bodies], "failure": [_QUOTA_PUT]}
+            operations = [{"request_txn": item} for item in bodies] + [*map(_encode_range, ranges)]
+            body = {"success": operations, "failure": [_QUOTA_PUT]}
             reply = await self.gateway.call("kv/txn", body, timeout)
-            results = [response["response_txn"] for response in reply["responses"]]
+            results = [response["response_txn"] for response in reply["responses"][: len(bodies)]]
+            range_responses = reply["responses"][len(bodies) :]
         revision = int(reply["header"]["revision"])
-        return [revision if result.get("succeeded") else None for result in results]
+        revisions = [revision if result.get("succeeded") else None for result in results]
+        return revisions, Snapshot(revision, _decode_ranges(ranges, range_responses))
 
     async def _read_small(self, ranges: list[Range]) -> Snapshot:
         try:
@@ -335,10 +351,12 @@ class AppliedStateReader(EtcdStore):
         self._ordered_store._small_reads.cancel()
         await super().close()
 
-    async def read_at_least(self, revision: int, ranges: Sequence[Range]) -> Snapshot:
-        """Wait until the member has applied `revision`, and return its latest state."""
+    async def read_at_least(
+        self, revision: int, read_latest: Callable[[], Awaitable[Snapshot]]
+    ) -> Snapshot:
+        """Repeat `read_latest`, a read of this member, until it has applied `revision`."""
         started_at, delay = time.monotonic(), FIRST_POLL_DELAY_SECONDS
-        while (snapshot := await self.read(*ranges)).revision < revision:
+        while (snapshot := await read_latest()).revision < revision:
             if time.monotonic() - started_at > extend_timeout(READ_TIMEOUT_SECONDS):
                 raise FutureRevisionError(
                     f"etcd at {self.gateway.url} has not reached revision {revision}"

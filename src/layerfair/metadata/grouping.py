@@ -25,7 +25,7 @@ class _Group:
     used_keys: set[str] = field(default_factory=set)
 
 
-def _can_be_grouped(transaction: Transaction) -> bool:
+def can_be_grouped(transaction: Transaction) -> bool:
     # At its quota, etcd accepts a deletion only in an entry without a put.
     return (
         bool(transaction.puts)
@@ -40,7 +40,7 @@ def group_transactions(transactions: Sequence[Transaction]) -> list[list[int]]:
     groups: list[list[int]] = []
     group = _Group()
     for index, transaction in enumerate(transactions):
-        if not _can_be_grouped(transaction):
+        if not can_be_grouped(transaction):
             groups.append([index])
             continue
         written_keys = {*transaction.puts, *transaction.deletes}

@@ -21,6 +21,7 @@ from layerfair.server.heartbeats import PeerMonitor, ReportPublisher
 from layerfair.server.identity_checks import IdentityMonitor
 from layerfair.server.link_probes import LinkProbes
 from layerfair.server.listener import start_listener
+from layerfair.server.metadata_forwarding import create_merging_routes
 from layerfair.server.metadata_monitor import MetadataMonitor
 from layerfair.server.model_context import ModelContext
 from layerfair.server.model_tasks import ModelTasks
@@ -56,14 +57,17 @@ class ControlPlane:
         self._publisher = ReportPublisher(node.table, node.config.server_index)
         self._heartbeats = PeerClient(node.config, node.table, "control_port")
         self._links = LinkProbes(node.config, node.network.peers)
-        self._metadata_monitor = MetadataMonitor(node.config, node.table, self._election.read_term)
+        self._metadata_monitor = MetadataMonitor(
+            node.config, node.table, self._election.read_term, self._election.is_read_due
+        )
 
     async def start_listening(self) -> asyncio.Task[None]:
         config, model = self._node.config, self._model
-        heartbeats = [*self._publisher.create_routes(), self._links.create_route()]
+        routes = [*self._publisher.create_routes(), self._links.create_route()]
+        routes += create_merging_routes(self._node)
         return await start_listener(
             create_control_application(
-                self._context, model.grams, model.models, model.stages, heartbeats
+                self._context, model.grams, model.models, model.stages, routes
             ),
             config.listen_host,
             config.address.control_port,

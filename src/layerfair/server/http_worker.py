@@ -48,6 +48,7 @@ from layerfair.server.api.request_counters import (
 )
 from layerfair.server.api.served_model import SERVED_MODEL, ServedModel
 from layerfair.server.listener import start_listener
+from layerfair.server.metadata_forwarding import forward_metadata_requests
 from layerfair.server.model_context import ModelContext, open_model_context
 from layerfair.server.node import NODE, open_node
 from layerfair.tensors import ModelSchema
@@ -159,5 +160,10 @@ async def serve_http(
     await parent.send(None)
     refusals = application[SERVED_MODEL].refusals
     await gather_or_cancel(
-        [reload_certificates(config), refusals.run(), node.metadata.watch_final_seal()]
+        [
+            reload_certificates(config),
+            refusals.run(),
+            node.metadata.watch_final_seal(),
+            forward_metadata_requests(node),
+        ]
     )

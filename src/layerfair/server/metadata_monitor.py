@@ -26,16 +26,21 @@ from layerfair.supervisor.stores import open_local_etcd
 
 
 class MetadataMonitor:
-    """`read_metadata` makes a linearizable read."""
+    """`read_metadata` makes a linearizable read. `is_read_due` can request one."""
 
     def __init__(
-        self, config: ServerConfig, table: PeerTable, read_metadata: Callable[[], Awaitable[None]]
+        self,
+        config: ServerConfig,
+        table: PeerTable,
+        read_metadata: Callable[[], Awaitable[None]],
+        is_read_due: Callable[[], Awaitable[bool]] | None = None,
     ) -> None:
         self.has_contact = False
         self.leader_index: int | None = None
         self._server_index = config.server_index
         self._table = table
         self._read_metadata = read_metadata
+        self._is_read_due = is_read_due
         self._etcd: EtcdLeadership | None = None
         if len(names := [server.name for server in config.servers]) > 1:
             self._etcd = EtcdLeadership(open_local_etcd(config).gateway, names)
@@ -92,20 +97,23 @@ class MetadataMonitor:
             self._table.request_probes()
 
     async def _confirm_contact(self) -> bool:
-        """A read is a Raft entry, so it is skipped while nothing has changed since the last one."""
+        """A read is a Raft entry, so it is skipped while other requests show no problem."""
         state = None
         if self._etcd:
             status = await self._read_status(self._etcd)
             if status.leader_index is None:
                 return False
             reports = self._table.get_reports(self._server_index)
-            state = status, {index: r.etcd_blocked_indexes for index, r in reports.items()}
+            blocked_indexes = {index: r.etcd_blocked_indexes for index, r in reports.items()}
+            slow_count = self._table.metadata_condition.slow_request_count
+            state = status.leader_index, status.term, blocked_indexes, slow_count
             is_recent = time.monotonic() - self._confirmed_at < STALE_SECONDS
             if (
                 self.has_contact
                 and not self._slow_since
                 and is_recent
                 and state == self._confirmed_state
+                and not (self._is_read_due and await self._is_read_due())
             ):
                 return True
         await self._read_metadata()

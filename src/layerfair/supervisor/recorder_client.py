@@ -52,11 +52,19 @@ class RecorderClient:
         if revision > self._recorded_revision:
             await self._requests.submit(revision)
 
+    def prefer_peers(self, peer_indexes: list[int]) -> None:
+        peers = iter(peer_indexes)  # The own server keeps its rank.
+        indexes = self._supervisors.server_indexes
+        self._supervisors.server_indexes = [
+            next(peers) if i in peer_indexes else i for i in indexes
+        ]
+
     async def record_on_server(self, server_index: int, revision: int) -> None:
         if revision > self._server_revisions[server_index]:
             await self._server_requests[server_index].submit(revision)
 
     async def close(self) -> None:
+        self._supervisors.close()
         for requests in (self._requests, *self._server_requests.values()):
             requests.cancel()
         if self._session is not None:
