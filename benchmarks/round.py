@@ -22,12 +22,14 @@ import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
-from dataclasses import asdict, fields
+from dataclasses import asdict, fields, replace
+from functools import partial
 from pathlib import Path
 
 import psutil
 from round_support import monitor, probes
 from round_support.arguments import build_parser
+from round_support.counts import record_counts
 from round_support.errors import BenchmarkError
 from round_support.export import REPORTS_NAME, export_run
 from round_support.members import LoadOptions, run_members
@@ -137,6 +139,9 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> Run:
             kit_directories=[cluster.member_kits[member_id] for member_id in member_ids],
             output_path=directory / "members.jsonl",
         )
+        if arguments.servers > 1:
+            counter = partial(record_counts, cluster.servers, options.output_path)
+            options = replace(options, record_counts=counter)
         group_ids = {server.config.address.name: server.pid for server in cluster.servers}
         process = multiprocessing.get_context("fork").Process(
             target=monitor_servers, args=(arguments, group_ids)

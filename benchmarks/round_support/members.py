@@ -55,6 +55,8 @@ class LoadOptions:
     downloads: str = "steps"
     has_observer: bool = False
     max_transfer_count: int | None = None
+    record_counts: Callable[[int], None] = lambda round_number: None
+    """Called after each round, and with 0 before the first."""
 
 
 def poll_until(get_value: Callable[[], Any], description: str, timeout: float) -> Any:
@@ -175,7 +177,9 @@ def _run_process(workload: Workload, options: LoadOptions, indices: range, barri
 
     if options.downloads == "steps":
         _hold_initial_model(workload, digest, [member.client for member in members.values()])
-    barrier.wait(options.timeout)
+    if barrier.wait(options.timeout) == 0:
+        options.record_counts(0)
+    barrier.wait()
     executor = ThreadPoolExecutor(len(members))
     for round_number in range(1, workload.round_count + 1):
         base = Model(round_number - 1, digest, zeros, quantized_names=names)
@@ -189,6 +193,7 @@ def _run_process(workload: Workload, options: LoadOptions, indices: range, barri
             future.result()
         if barrier.wait() == 0:  # One process of each machine polls.
             _wait_for_commit(workload, options, client, round_number)
+            options.record_counts(round_number)
         barrier.wait()
         digest = client.get_status(options.timeout)["digest"]
 

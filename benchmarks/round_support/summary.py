@@ -7,6 +7,7 @@ import numpy as np
 from rich.console import Console
 from rich.table import Table
 
+from round_support.counts import summarize_counts
 from round_support.errors import BenchmarkError
 from round_support.records import Record, Run
 
@@ -29,6 +30,9 @@ _LABELS = {
     "whole_round": "Whole round (s)",
     "server_cpu": "CPU, all servers (core-s)",
     "peak_memory_gb": "Peak memory, largest server (GB)",
+    "etcd_requests_per_update": "Requests to etcd, per update",
+    "raft_entry_count": "Raft entries",
+    "new_connection_count": "New connections for metadata",
 }
 
 
@@ -126,6 +130,7 @@ def summarize_round(run: Run, round_number: int) -> Record:
         "download_gb_per_second": len(downloads) * download_mb / 1e3 / all_downloads,
         "whole_round": finished_at - started_at,
         **_summarize_usage(run, started_at, finished_at),
+        **summarize_counts(run, round_number),
         "stages": report["timings"],
         "kills": [
             kill | {"seconds_after_close": kill["time"] - closed_at}

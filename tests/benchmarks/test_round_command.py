@@ -39,6 +39,8 @@ def test_local_run_survives_the_kill_of_its_coordinator(tmp_path):
     assert first["close_to_first_download"] < first["whole_round"]
     assert len(first["servers"]) == 3
     assert first["peak_memory_gb"] > 0.01
+    assert min(first["etcd_requests_per_update"], first["raft_entry_count"]) > 1
+    assert "raft_entry_count" not in second
 
 
 def test_killed_server_is_restarted(tmp_path):
