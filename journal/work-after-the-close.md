@@ -1,6 +1,6 @@
 # Less work between the close and the publication
 
-**The target of 2.5x for the reference load was missed: its CPU time after the close fell by about a fifth.**
+**The target of 2.5x for the reference load was missed: its version is available 1.3 times as fast.**
 Thousands of rows or layers gained much more.
 
 ## Method
@@ -23,6 +23,20 @@ They are single runs unless a range is given.
 | The same, before the close (the old plan also computed the history again) | 635 | 35 |
 | Many layers | 13.6 | 6.6 |
 | Small layers | 10.7 | 5.7 |
+
+## The whole reference load
+
+`benchmarks/round.py local --servers 5 --members 600 --live 400 --rounds 2 --downloads headers --processes 24 --transfers 2`,
+with the members, on an otherwise idle machine of 32 cores. Figures are of round 2, in three alternating runs. Every version was verified.
+
+| | 8011054 | b546190 |
+|---|---|---|
+| Close to the first response with the version | 4.33, 4.62, 4.62 s | 3.39, 3.82, 3.45 s |
+| Gram rows and their sums | 1.60-1.72 s | 0.74-0.87 s |
+| Passes | 1.56-1.65 s | 1.33-1.45 s |
+| Solving and replanning, which are **slower** with more sketched layers | 0.22 s | 0.25-0.27 s |
+| Building and storing | 0.35-0.68 s | 0.30-0.75 s |
+| CPU of all servers | 279-313 core-s | 284-303 core-s |
 
 ## Each change by itself
 
