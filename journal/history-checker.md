@@ -291,7 +291,7 @@ resume both forms of download on other servers, of current and of superseded ver
 | `P5.members`, `P5.score`, `P5.wrong_report` | A member is not listed; a score does not follow from the accuracies; another report than the requested one is returned. |
 | `fairness.layer` | A layer reports a cosine below -1e-6, a history share above 0.4, or too many outliers. |
 | `fairness.conflict`, `fairness.reported_cosine` | In float64 and with no aggregation code, a published step has a cosine below -1e-6 with a decoded live update, or another minimum than the report's. |
-| `fairness.step_length` | A step is longer than `max_step_ratio` times ten median norms of the members' latest updates. |
+| `fairness.step_length` | A step is longer than `max_step_ratio` times ten median norms of the members' latest updates, and `max_step_ratio` times the longest of them. Each norm is [clipped by the earlier ones](bugs/step-length-check-after-short-updates.md). |
 | `replay.weights`, `replay.rejections` | `FairAggregator`, given the report's inputs, takes another step or rejects other updates. A frozen tensor changes. |
 | `api.unexpected_error`, `api.error_format` | A refusal is not one that the API documents for that request, or lacks problem details or `Retry-After`. |
 | `run.incomplete` | The last round or a request made no progress for 120 s plus two rounds. |

@@ -1,7 +1,9 @@
 """A published step conflicts with no live update, and is bounded. This uses no aggregation code."""
 
+import math
 import statistics
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,51 +17,100 @@ from layerfair.verification.updates import build_update_traces, get_entry_key
 # The servers count an update with a smaller mean square as zero, because its squares underflow.
 _MIN_MEAN_SQUARE = 1e-36
 _REPORTED_COSINE_TOLERANCE = 1e-5
-# No update counts for more than this multiple of the median norm.
+# No update counts for more than this multiple of the largest median norm so far.
 _MAX_NORM_RATIO = 10
+# The servers may ignore a member's first norm above this, so that its next norm is a first one too.
+_MAX_UNCONFIRMED_NORM = 1e6
 
 
-def _iterate_fair_rounds(history: History) -> Iterator[tuple[int, Document, dict[str, Weights]]]:
-    """Yield each round's number, report and decoded updates by member ID."""
+def _iterate_rounds(history: History) -> Iterator[tuple[int, Document, dict[str, Weights]]]:
+    """Yield each round's number, report and decoded updates by member ID (none for `average`)."""
     traces = build_update_traces(history)
     for number, report in history.final_reports.items():
         deltas = {
             entry["member_id"]: trace.create_decoded_delta(base)
             for entry in report["updates"]
-            if (trace := traces.get(get_entry_key(entry)))
+            if report["strategy"] != "average"
+            and (trace := traces.get(get_entry_key(entry)))
             and trace.uploads
             and (base := history.load_model(trace.content["base_version"]))
         }
-        if deltas and report["strategy"] != "average":
-            yield number, report, deltas
+        yield number, report, deltas
+
+
+@dataclass
+class _NormBound:
+    """Bounds the typical update norm of one model, from each member's latest nonzero update."""
+
+    clipped_norms: dict[str, float] = field(default_factory=dict)
+    confirmed_ids: set[str] = field(default_factory=set)
+    max_median: float = 0.0
+    # The first version whose round had a nonzero update.
+    first_version: float = math.inf
+
+    def record_norms(self, version: int, live_norms: dict[str, float]) -> None:
+        """Clip `live_norms` by the earlier norms, so that one member cannot raise the bound."""
+        if not live_norms:
+            return
+        self.first_version = min(self.first_version, version)
+        confirmed_norms = {key: self.clipped_norms[key] for key in self.confirmed_ids}
+        median = statistics.median_high((live_norms | confirmed_norms).values())
+        self.max_median = max(self.max_median, median)
+        limit = _MAX_NORM_RATIO * self.max_median
+        # The servers replace the norms of members that have left by the median of a live quorum.
+        if len(live_norms) > (1 if len(confirmed_norms) < 5 else 2):
+            live_median = statistics.median_low(live_norms.values())
+            self.max_median = max(self.max_median, min(live_median, limit))
+        self.clipped_norms |= {key: min(norm, limit) for key, norm in live_norms.items()}
+        self.confirmed_ids |= {
+            key for key, norm in live_norms.items() if norm <= _MAX_UNCONFIRMED_NORM
+        }
+
+    def restore_version(self, version: int) -> "_NormBound":
+        """The servers replace discarded updates' norms by the median of `version`, if any."""
+        if version < self.first_version:
+            return _NormBound()
+        norms = {key: max(norm, self.max_median) for key, norm in self.clipped_norms.items()}
+        return replace(self, clipped_norms=norms)
+
+    def compute_max_typical_norm(self) -> float:
+        """After the median has fallen, a norm still counts up to the earlier typical norms."""
+        norms = self.clipped_norms.values()
+        return max(_MAX_NORM_RATIO * statistics.median_high(norms), *norms)
 
 
 def check_step_lengths(history: History) -> Iterator[Violation]:
-    """The reference is the median norm of all members' latest updates, absent members included."""
-    norms_by_model: dict[int, dict[str, float]] = {}
-    for number, report, deltas in _iterate_fair_rounds(history):
-        norms = norms_by_model.setdefault(sum(v < number for v in history.replacement_versions), {})
+    bound = _NormBound()
+    for number, report, deltas in _iterate_rounds(history):
+        if report.get("is_replacement"):
+            bound = _NormBound()
+        elif report["restored_version"] is not None:
+            bound = bound.restore_version(report["restored_version"])
+        if not deltas:
+            continue
         names = [name for layer in report["layers"] for name in layer["tensor_names"]]
-        for member_id in deltas:
-            if (
-                np.square(values := join_tensors(deltas[member_id], names)).mean()
-                > _MIN_MEAN_SQUARE
-            ):
-                norms[member_id] = float(np.linalg.norm(values))
+        live_norms = {
+            member_id: float(np.linalg.norm(values))
+            for member_id, delta in deltas.items()
+            if np.square(values := join_tensors(delta, names)).mean() > _MIN_MEAN_SQUARE
+        }
+        bound.record_norms(number, live_norms)
         base, model = history.load_model(number - 1), history.load_model(number)
-        if base and model and norms:
+        if base and model and bound.clipped_norms:
             step = join_tensors(model.weights, names) - join_tensors(base.weights, names)
-            length, median = np.linalg.norm(step), statistics.median_high(norms.values())
-            if length > report["policy_settings"]["max_step_ratio"] * _MAX_NORM_RATIO * median:
+            length, typical_norm = np.linalg.norm(step), bound.compute_max_typical_norm()
+            if length > report["policy_settings"]["max_step_ratio"] * typical_norm:
                 yield Violation(
                     "fairness.step_length",
                     f"round {number} changes {', '.join(names)} by a step of norm {length:.3g}; "
-                    f"the median update's is {median:.3g}",
+                    f"the typical update norm is at most {typical_norm:.3g}",
                 )
 
 
 def check_step_conflicts(history: History) -> Iterator[Violation]:
-    for number, report, deltas in _iterate_fair_rounds(history):
+    for number, report, deltas in _iterate_rounds(history):
+        if not deltas:
+            continue
         direction = history.load_direction(number)
         base, model = history.load_model(number - 1), history.load_model(number)
         for layer in report["layers"]:
