@@ -6,12 +6,14 @@ from typing import Any
 from layerfair.aggregation.settings import AggregationSettings
 from layerfair.protocol.lineage import Lineage
 
+# Each setting's earlier default, and the last checkpoint format that had it.
 _CHANGED_DEFAULTS = {
-    "initial_step_size": 1.0,
-    "min_step_size": 0.01,
-    "max_step_size": 300.0,
-    "momentum": 0.7,
-    "max_priority_ratio": 10.0,
+    "initial_step_size": (1.0, 1),
+    "min_step_size": (0.01, 1),
+    "max_step_size": (300.0, 1),
+    "momentum": (0.7, 1),
+    "max_priority_ratio": (10.0, 1),
+    "max_history_age": (800, 3),
 }
 # The fields of format 4 that format 5 groups into records.
 _GUARD_FIELDS = (
@@ -35,9 +37,13 @@ _NORM_FIELDS = (
 )
 
 
-def migrate_settings(settings: AggregationSettings) -> AggregationSettings:
-    """Replace the values that were defaults in format 1 by the current defaults."""
-    names = [name for name, value in _CHANGED_DEFAULTS.items() if getattr(settings, name) == value]
+def migrate_settings(settings: AggregationSettings, format_version: int) -> AggregationSettings:
+    """Replace the defaults of checkpoint format `format_version` by the current defaults."""
+    names = [
+        name
+        for name, (default, last_format_version) in _CHANGED_DEFAULTS.items()
+        if format_version <= last_format_version and getattr(settings, name) == default
+    ]
     return replace(settings, **{name: getattr(AggregationSettings(), name) for name in names})
 
 

@@ -53,8 +53,7 @@ def read_checkpoint(path: Path) -> tuple[CheckpointHeader, Weights]:
         header = TypeAdapter(CheckpointHeader).validate_json(file_header.metadata[_METADATA_KEY])
     except ValueError as error:
         raise InvalidModelError(f"cannot load aggregator checkpoint {path}: {error}") from error
-    if header.format_version == 1:
-        header = replace(header, settings=migrate_settings(header.settings))
+    header = replace(header, settings=migrate_settings(header.settings, header.format_version))
     if header.state.has_migrated_history:
         header = replace(header, state=_bound_applied_versions(header.state, header.max_staleness))
     return header, arrays
