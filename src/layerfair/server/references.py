@@ -76,5 +76,8 @@ async def _read_release_version(context: ModelContext, snapshot: Snapshot, numbe
 
 async def delete_reference(context: ModelContext, member_id: str) -> None:
     key = keys.build_key(keys.REFERENCES, member_id)
-    if (await context.metadata.read(key)).get(key):
-        await context.metadata.commit(withdraw_reference(member_id))
+    while entry := (await context.metadata.read(key)).get(key):
+        # Without the comparison, a delayed commit could delete a later reference.
+        transaction = Transaction({key: entry.revision}).merge(withdraw_reference(member_id))
+        if await context.metadata.commit(transaction):
+            return
