@@ -157,6 +157,13 @@ async def test_oversized_body_closes_the_connection(link, monkeypatch):
     assert await link.client.transfer(1, "/echo", bytes(1000)) == bytes(1000)
 
 
+async def test_first_transfer_does_not_load_a_refused_certificate_file(link):
+    """A process keeps its certificate while `reload_certificates` refuses the file."""
+    path = link.config.identity_path
+    path.write_bytes(path.read_bytes()[:100])
+    assert await link.client.transfer(1, "/echo", b"body") == b"body"
+
+
 async def test_revocation_ends_an_established_connection_and_refuses_new_ones(link):
     await link.client.transfer(1, "/echo", b"")
     link.target.revocation_list_path.parent.mkdir(parents=True, exist_ok=True)

@@ -5,7 +5,7 @@ import socket
 import ssl
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cached_property, partial
+from functools import partial
 from typing import Any, Literal, TypeVar
 from weakref import WeakKeyDictionary, WeakSet
 
@@ -94,6 +94,9 @@ class PeerClient:
         self.sockets: WeakSet[socket.socket] = WeakSet()
         tls = create_peer_client_context(config)
         self._sessions = [self._create_session(index, tls) for index in range(table.server_count)]
+        # At the first transfer, the file could have a certificate that the process has refused.
+        self._stream_context = create_peer_client_context(config)
+        self._stream_context.set_alpn_protocols([ALPN_PROTOCOL])
         self._pools = [
             StreamPool(partial(self._connect_stream, index), partial(table.get_outage_count, index))
             for index in range(table.server_count)
@@ -117,12 +120,6 @@ class PeerClient:
     def _create_socket(self, address: aiohttp.AddrInfoType) -> socket.socket:
         self.sockets.add(connection := configure_peer_socket(socket.socket(*address[:3])))
         return connection
-
-    @cached_property
-    def _stream_context(self) -> ssl.SSLContext:
-        tls = create_peer_client_context(self._config)
-        tls.set_alpn_protocols([ALPN_PROTOCOL])
-        return tls
 
     async def _connect_stream(self, server_index: int) -> MessageStream:
         server = self._config.servers[server_index]
