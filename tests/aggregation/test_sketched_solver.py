@@ -14,7 +14,7 @@ from layerfair.aggregation.passes import planning
 from layerfair.aggregation.passes.rounding import plan_rounding
 from layerfair.aggregation.solvers.secant import apply_secants
 from layerfair.in_process.row_matrix import RowMatrix
-from layerfair.tensors.sketches import get_signs
+from layerfair.tensors import sketches
 from layerfair.tensors.tiles import get_tiling
 from layerfair.verification.steps import measure_step_error
 
@@ -39,10 +39,8 @@ class RecordingEncodings(Encodings):
 
 
 @pytest.fixture
-def sketch_widths(monkeypatch):
-    """Force sketches, and list the widths of every computation of the Gram matrices."""
-    for name, value in (FORCED_SKETCHES | {"tensors.sketches._MIN_LAYER_WIDTH": 2048}).items():
-        monkeypatch.setattr(f"layerfair.{name}", value)
+def recorded_widths(monkeypatch):
+    """List the widths of every computation of the Gram matrices."""
     calls, compute_grams = [], RowMatrix.compute_grams
 
     def record_widths(matrix, widths):
@@ -51,6 +49,14 @@ def sketch_widths(monkeypatch):
 
     monkeypatch.setattr(RowMatrix, "compute_grams", record_widths)
     return calls
+
+
+@pytest.fixture
+def sketch_widths(recorded_widths, monkeypatch):
+    """Like `recorded_widths`, but force sketches that are narrower than the product's."""
+    for name, value in FORCED_SKETCHES.items():
+        monkeypatch.setattr(f"layerfair.{name}", value)
+    return recorded_widths
 
 
 @pytest.fixture
@@ -82,6 +88,13 @@ def run_round(aggregator, deltas, members=None, step_encoding="int4"):
     return layers, encodings.directions["unrounded"], encodings.directions["rounded"]
 
 
+def check_min_cosine(report, deltas, members, direction):
+    rows = deltas[[f"{member:03}" not in report.relaxed_member_ids for member in members]]
+    min_cosine = compute_cosines(rows[rows.any(axis=1)], direction).min()
+    assert min_cosine >= -1e-6
+    assert report.min_cosine == pytest.approx(min_cosine, abs=1e-4)
+
+
 def check_round(aggregator, deltas, members):
     exact, without_history = deepcopy(aggregator), deepcopy(aggregator)
     without_history.settings = replace(aggregator.settings, max_history_share=1e-9)
@@ -92,10 +105,7 @@ def check_round(aggregator, deltas, members):
     assert report.relaxed_member_ids == exact_report.relaxed_member_ids
     assert np.linalg.norm(unrounded - expected) <= 0.02 * np.linalg.norm(expected)
     if report.status != "blocked":
-        rows = deltas[[f"{member:03}" not in report.relaxed_member_ids for member in members]]
-        min_cosine = compute_cosines(rows[rows.any(axis=1)], rounded).min()
-        assert min_cosine >= -1e-6
-        assert report.min_cosine == pytest.approx(min_cosine, abs=1e-4)
+        check_min_cosine(report, deltas, members, rounded)
         distance = np.linalg.norm(unrounded - live)
         # The rounding margin moves the direction by up to 2%, with or without history.
         share = distance / (np.linalg.norm(live) + distance)
@@ -107,20 +117,47 @@ def check_round(aggregator, deltas, members):
 @pytest.mark.parametrize("strategy", STRATEGIES)
 @pytest.mark.parametrize("kind", MATRIX_KINDS)
 def test_step_keeps_the_guarantees_and_is_near_the_exact_one(
-    sketch_widths, roundings, strategy, kind
+    recorded_widths, roundings, strategy, kind
 ):
-    generator, aggregator = np.random.default_rng(0), create_aggregator(SIZE, strategy=strategy)
+    """The fewest rows and the smallest layer that the product sketches, at the product's width."""
+    row_count = sketches._MIN_ROW_COUNT
+    size = sketches._MIN_COMPRESSION * sketches._MIN_LAYER_WIDTH
+    generator, aggregator = np.random.default_rng(0), create_aggregator(size, strategy=strategy)
     avoidable_fallback_count = 0
     for _ in range(4):
         roundings.clear()
-        members = generator.choice(60, 40, replace=False)
-        report = check_round(aggregator, generate_matrix(kind, 40, SIZE, generator), members)
+        members = generator.choice(row_count * 3 // 2, row_count, replace=False)
+        report = check_round(aggregator, generate_matrix(kind, row_count, size, generator), members)
         is_exact_required = report.status != "solved" or any(item is None for item in roundings)
-        assert any(sketch_widths[-1]) != is_exact_required
+        assert any(recorded_widths[-1]) != is_exact_required
         is_quantized = report.status == "solved" and report.step_bit_count != 32
         assert is_quantized or is_exact_required
         avoidable_fallback_count += is_quantized and is_exact_required
     assert avoidable_fallback_count <= 1
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+@pytest.mark.parametrize("kind", MATRIX_KINDS)
+def test_few_columns_per_row_keep_the_guarantees(sketch_widths, monkeypatch, strategy, kind):
+    """6.4 columns per row, as the product has with 5,000 rows.
+
+    With 256 columns, the sketch's cosines are 11 times less accurate than the product's. Of members
+    that block about equally, it can therefore relax another one than the exact solver.
+    """
+    monkeypatch.setattr(sketches, "_MIN_LAYER_WIDTH", 256)
+    generator, aggregator = np.random.default_rng(0), create_aggregator(SIZE, strategy=strategy)
+    for _ in range(4):
+        members = generator.choice(60, 40, replace=False)
+        deltas = generate_matrix(kind, 40, SIZE, generator)
+        (exact_report,), _, _ = run_round(deepcopy(aggregator), deltas, members, "float32")
+        sketch_widths.clear()
+        (report,), _, rounded = run_round(aggregator, deltas, members)
+        assert any(sketch_widths[0])
+        assert report.status == exact_report.status
+        assert len(report.relaxed_member_ids) <= 3  # 5% of the 60 members.
+        if report.status != "blocked":
+            check_min_cosine(report, deltas, members, rounded)
+            assert report.history_share <= aggregator.settings.max_history_share
 
 
 def test_opposed_history_is_limited_to_its_share(sketch_widths):
@@ -168,7 +205,7 @@ def test_conflicts_that_the_sketch_maps_to_zero_are_still_removed(sketch_widths,
     ((width,),), hidden = sketch_widths, generate_matrix("clustered", 40, SIZE, generator)
     for piece in get_tiling(aggregator.schema).pieces[:-1]:
         values = hidden_scale * hidden[:, piece.start :][:, :width]
-        cancelling = np.hstack([values, -values]) * get_signs(piece)[: 2 * width]
+        cancelling = np.hstack([values, -values]) * sketches.get_signs(piece)[: 2 * width]
         deltas[:, piece.start :][:, : 2 * width] += cancelling
     assert check_round(aggregator, deltas, range(40)).conflict_count >= 5
 
