@@ -108,6 +108,15 @@ def test_only_workers_and_administrators_read_references_or_send_results(cluster
         assert worker.request(method, path).problem == (403, "forbidden")
 
 
+def test_member_that_deletes_its_reference_invalidates_no_task(cluster):
+    """Otherwise one member could prevent all stand-ins by repeating PUT and DELETE."""
+    member, admin = connect_members(cluster)[0], RawApi(cluster.admin_kit)
+    release_next_version(member, admin)
+    assert member.request("PUT", "/v1/reference", create_file(1)).status == 204
+    assert member.request("DELETE", "/v1/reference").status == 204
+    assert put_result(admin, member.fetch_model(), revocation_token=0).status == 204
+
+
 def test_malformed_results_are_refused_and_change_no_round(cluster):
     member, admin = connect_members(cluster)[0], RawApi(cluster.admin_kit)
     model, member_ids = member.complete_round(), [member.member_id]

@@ -22,7 +22,7 @@ from layerfair.rounds.records import (
     get_record,
     get_revisions,
 )
-from layerfair.rounds.stand_ins import withdraw_reference
+from layerfair.rounds.stand_ins import revoke_reference
 
 # Only audited actions write these ranges, so the audit log's comparison covers them.
 _RANGES = (
@@ -133,7 +133,7 @@ def revoke_member(member_id: str) -> Action:
             ],
             # A stand-in update may follow from the member's reference without naming the member.
             delete_prefixes=[keys.STAND_IN_RESULTS],
-        ).merge(withdraw_reference(member_id))
+        ).merge(revoke_reference(member_id))
         return Change(transaction, {"member_ids": [member_id]})
 
     ranges = (*_RANGES, keys.OPEN_ROUND, keys.REVOCATIONS, keys.build_range(keys.ADMISSIONS))

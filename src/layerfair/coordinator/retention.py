@@ -101,7 +101,7 @@ async def release_objects(term: Term) -> NextWork:
         await confirm_snapshot(term.network, snapshot)
         await term.commit(Transaction(get_revisions(snapshot, *expired_holds), deletes=deletes))
     await asyncio.sleep(len(reachable) / SCANNED_OBJECTS_PER_SECOND)
-    roots = [*_ROOT_KEYS, keys.VERSIONS, keys.HOLDS, keys.STAND_IN_REVOCATION, *value_prefixes]
+    roots = [*_ROOT_KEYS, keys.VERSIONS, keys.HOLDS, keys.REFERENCE_DELETION, *value_prefixes]
     return _wait_for_unreachable_objects(term, snapshot, roots, revision)
 
 

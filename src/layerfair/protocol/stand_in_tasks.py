@@ -25,7 +25,7 @@ class StandInTask:
     reference_ids: dict[str, str]
     """By member that has a reference, a value that changes whenever the reference does."""
     revocation_token: int
-    """Changes whenever a reference is withdrawn, which invalidates the task."""
+    """Changes whenever a member is revoked, which invalidates the task."""
 
 
 @dataclass(frozen=True)

@@ -54,11 +54,12 @@ AUDIT_REQUESTS = "audit-request/"  # The requests that were applied, by request 
 HOLDS = "hold/"  # holds.Hold, by backup ID
 LOADED_OBJECTS = "loaded-object/"  # Empty, by object ID, while a restore or a move loads them
 
-STAND_INS = "stand-in/"  # The prefix of the next four keys, which a model replacement deletes
+STAND_INS = "stand-in/"  # The prefix of the next five keys, which a model replacement deletes
 REFERENCES = "stand-in/reference/"  # stand_ins.StoredReference, by member
 STAND_IN_RESULTS = "stand-in/result/"  # stand_ins.StoredResult, by base version
 STAND_IN_STATE = "stand-in/state"  # stand_ins.StandInState
-STAND_IN_REVOCATION = "stand-in/revocation"  # Rewritten whenever a reference is withdrawn
+STAND_IN_REVOCATION = "stand-in/revocation"  # Rewritten whenever a member is revoked
+REFERENCE_DELETION = "stand-in/deletion"  # Rewritten whenever a reference is withdrawn
 
 # These are deleted when their round is archived.
 UPDATES = "update/"  # Update, by member and update ID

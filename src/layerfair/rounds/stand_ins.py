@@ -78,6 +78,12 @@ def list_stand_in_objects(snapshot: Snapshot) -> list[ObjectReference | None]:
 
 
 def withdraw_reference(member_id: str) -> Transaction:
-    """Delete the member's reference, and fail the tasks that may have read it."""
+    """Delete the member's reference. Running tasks stay valid, or a member could fail them all."""
     deletes = [keys.build_key(keys.REFERENCES, member_id)]
-    return Transaction(puts={keys.STAND_IN_REVOCATION: encode_json(True)}, deletes=deletes)
+    return Transaction(puts={keys.REFERENCE_DELETION: encode_json(True)}, deletes=deletes)
+
+
+def revoke_reference(member_id: str) -> Transaction:
+    """Like `withdraw_reference`, but also fail the tasks that may have read it."""
+    fence = Transaction(puts={keys.STAND_IN_REVOCATION: encode_json(True)})
+    return withdraw_reference(member_id).merge(fence)

@@ -141,7 +141,7 @@ async def store_result(context: ModelContext, result: StandInResult, content: by
     if not retained or retained.model.digest != result.digest or lineage.is_discarded(version):
         raise RequestError("conflict", f"version {version} has another digest, or is discarded")
     if result.revocation_token != get_revision(snapshot, keys.STAND_IN_REVOCATION):
-        raise RequestError("conflict", "a reference was withdrawn since the task; get a new task")
+        raise RequestError("conflict", "a member was revoked since the task; get a new task")
     if lineage.schema_version != context.schema_version:
         raise UnavailableError("the model is being replaced")
     revisions = {key: 0, keys.STAND_IN_REVOCATION: result.revocation_token}
@@ -151,7 +151,7 @@ async def store_result(context: ModelContext, result: StandInResult, content: by
         puts = {key: encode_json(StoredResult(result, None))}
         is_stored = await metadata.commit(Transaction(revisions, puts)) is not None
     if not is_stored and not (await metadata.read(key)).get(key):
-        raise UnavailableError("a reference was withdrawn, or storing the row took too long")
+        raise UnavailableError("a member was revoked, or storing the row took too long")
 
 
 async def _store_row(
