@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from layerfair._support.channel import Channel
-from layerfair._support.concurrency import repeat_forever
+from layerfair._support.concurrency import gather_or_cancel, repeat_forever
 from layerfair._support.cpus import count_usable_cpus
 from layerfair.client.download import Model, view_model
 from layerfair.config import ServerConfig
@@ -24,6 +24,7 @@ from layerfair.server import stand_in_store
 from layerfair.server.model_context import ModelContext, open_model_context
 from layerfair.server.node import open_node
 from layerfair.tensors import ModelSchema
+from layerfair.tls.contexts import reload_certificates
 
 if TYPE_CHECKING:
     from layerfair.torch.worker.solver import TaskSolver
@@ -93,7 +94,9 @@ async def _serve_tasks(
         except RequestError as error:
             logger.info("the stand-in of version %d is discarded: %s", published.version, error)
 
-    await repeat_forever(complete_tasks, _RETRY_SECONDS)
+    await gather_or_cancel(
+        [repeat_forever(complete_tasks, _RETRY_SECONDS), reload_certificates(config)]
+    )
 
 
 def _create_solver(config: ServerConfig) -> "TaskSolver":
