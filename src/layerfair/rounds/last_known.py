@@ -60,6 +60,8 @@ def _overlay_scores(older: LastKnownScores, newer: LastKnownScores) -> LastKnown
     values = {name: value for name, value in newer._asdict().items() if value is not None}
     if newer.accuracy is None and older.accuracy is not None:
         values |= {"version": older.version, "sample_count": older.sample_count}
+    if not newer.has_scores:
+        values["version"] = older.version
     if newer.accuracy is not None and not has_confusion_matrix(newer):
         # The headline prefers a balanced accuracy, so an older one would hide `newer.accuracy`.
         values |= {"balanced_accuracy": None, "balanced_sample_count": None}

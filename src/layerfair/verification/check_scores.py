@@ -58,14 +58,24 @@ def _has_failed(entry: Document) -> bool:
 def list_entries(report: Document) -> list[Document]:
     """Return each member's entry. A release's report lists the last known scores separately."""
     members, known = report["members"], report.get("last_known_members", {})
-    return [known.get(key, {}) | members.get(key, {}) for key in {*known, *members}]
+    entries = [known.get(key, {}) | members.get(key, {}) for key in {*known, *members}]
+    for entry in entries:
+        # An accuracy without a confusion matrix replaces the last known balanced accuracy.
+        if entry["accuracy"] is not None and "balanced_accuracy" not in entry:
+            entry.pop("last_known_balanced_accuracy", None)
+    return entries
 
 
-def list_scores(entries: Iterable[Document], metric: str, is_known: bool = False) -> list[float]:
-    """Return the scores of the group `all_members` if `is_known`, or of `evaluated`."""
+def list_scores(
+    entries: Iterable[Document], metric: str, is_known: bool = False, is_named: bool = False
+) -> list[float]:
+    """Return the scores of the group `all_members` if `is_known`, or of `evaluated`.
+
+    A failed member scores 0, or its last known value if `is_named` (the report's `metrics`).
+    """
 
     def get_known_score(entry: Document) -> float | None:
-        if _has_failed(entry):
+        if _has_failed(entry) and not is_named:
             return 0.0
         score = get_score(entry, metric)
         return get_score(entry, metric, "last_known_") if score is None else score

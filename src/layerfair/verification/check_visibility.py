@@ -73,11 +73,12 @@ def _list_expected_fields(report: Document, member_id: str) -> Document:
     }
 
 
-def _list_published_scores(entries: Iterable[Document], metric: str, is_known: bool) -> list[float]:
-    """Return the rounded scores of the group `all_members` if `is_known`, or of `evaluated`."""
-    return sorted(
-        round(round(100 * score, 1) / 100, 3) for score in list_scores(entries, metric, is_known)
-    )
+def _list_published_scores(
+    entries: Iterable[Document], metric: str, is_known: bool, is_named: bool = False
+) -> list[float]:
+    """Return the result of `list_scores`, rounded and in ascending order."""
+    scores = list_scores(entries, metric, is_known, is_named)
+    return sorted(round(round(100 * score, 1) / 100, 3) for score in scores)
 
 
 def _compute_groups(entries: list[Document], metric: str, is_named: bool = False) -> Document:
@@ -92,7 +93,7 @@ def _compute_groups(entries: list[Document], metric: str, is_named: bool = False
         return common | {"worst_decile": lowest, "gap_points": 100 * (mean - lowest)}
 
     return {
-        "all_members": compute_group(_list_published_scores(entries, metric, True)),
+        "all_members": compute_group(_list_published_scores(entries, metric, True, is_named)),
         "evaluated": compute_group(_list_published_scores(entries, metric, False)),
     }
 
