@@ -60,7 +60,11 @@ def list_violations(directory, rounds, last_step_norm=None):
             "policy_settings": {"max_step_ratio": aggregator.settings.max_step_ratio},
             "restored_version": restore_version,
             "layers": [{"tensor_names": [NAME]}],
-            "updates": [{"member_id": key, "update_id": str(number)} for key in magnitudes],
+            "updates": [
+                {"member_id": key, "update_id": str(number), "base_version": number - 1}
+                | {"loss": 1.0, "sample_count": 1}
+                for key in magnitudes
+            ],
         }
         write_event("report", response=report)
     writer.close()
@@ -78,7 +82,10 @@ CASES = {
     "all_norms_fall": ([ORDINARY, create_round(SHORT)], 30 * SHORT),
     "ordinary_update_after_short_majority": ([ORDINARY, SHORT_MAJORITY, {"i": 1.0}], 3),
     "long_update_after_short_majority": ([ORDINARY, SHORT_MAJORITY, {"i": LONG}], 30),
-    "members_left": ([ORDINARY] + [create_round(LONG, "abc")] * 8, 3 * LONG),
+    "minority_is_alone": ([ORDINARY] + [create_round(LONG, "abc")] * 8, 30),
+    "minority_is_often_alone": ([ORDINARY] + [create_round(LONG, "abc"), ORDINARY] * 8, 30),
+    "members_left": ([ORDINARY] + [create_round(LONG, "abc")] * 12, 30_000),
+    "long_updates_discarded": ([ORDINARY, *[create_round(LONG)] * 8, 1, {"i": LONG}], 30),
     "new_majority_with_an_ignored_first_norm": (
         [{"a": 1.0, "b": 1.0, "c": 10 * LONG}, create_round(10 * LONG, "cde")],
         300 * LONG,

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair.protocol.policy import DEFAULT_RETAINED_VERSIONS
 from layerfair.tensors import Weights
 from layerfair.verification.check_reports import MIN_COSINE
 from layerfair.verification.history import Document, History, Violation
@@ -21,6 +22,8 @@ _REPORTED_COSINE_TOLERANCE = 1e-5
 _MAX_NORM_RATIO = 10
 # The servers may ignore a member's first norm above this, so that its next norm is a first one too.
 _MAX_UNCONFIRMED_NORM = 1e6
+# A member that has reported no loss for this many versions may count as having left.
+_RECENT_ROUND_COUNT = 10
 
 
 def _iterate_rounds(history: History) -> Iterator[tuple[int, Document, dict[str, Weights]]]:
@@ -44,34 +47,55 @@ class _NormBound:
 
     clipped_norms: dict[str, float] = field(default_factory=dict)
     confirmed_ids: set[str] = field(default_factory=set)
+    norm_versions: dict[str, int] = field(default_factory=dict)
+    loss_versions: dict[str, int] = field(default_factory=dict)
     max_median: float = 0.0
+    max_median_by_version: dict[int, float] = field(default_factory=dict)
     # The first version whose round had a nonzero update.
     first_version: float = math.inf
 
-    def record_norms(self, version: int, live_norms: dict[str, float]) -> None:
-        """Clip `live_norms` by the earlier norms, so that one member cannot raise the bound."""
-        if not live_norms:
-            return
+    def record_round(self, version: int, updates: list[Document], norms: dict[str, float]) -> None:
+        """`updates` are the entries of the round's report, and `norms` the nonzero norms."""
+        if norms:
+            self._record_norms(version, norms)
+        self.max_median_by_version[version] = self.max_median
+        for entry in updates:
+            if entry["loss"] is not None and entry["sample_count"]:
+                self.loss_versions[entry["member_id"]] = entry["base_version"]
+
+    def _record_norms(self, version: int, live_norms: dict[str, float]) -> None:
+        """Clip `live_norms` by the earlier norms, so that a minority cannot raise the bound."""
         self.first_version = min(self.first_version, version)
         confirmed_norms = {key: self.clipped_norms[key] for key in self.confirmed_ids}
         median = statistics.median_high((live_norms | confirmed_norms).values())
-        self.max_median = max(self.max_median, median)
-        limit = _MAX_NORM_RATIO * self.max_median
+        limit = _MAX_NORM_RATIO * max(self.max_median, median)
         # The servers replace the norms of members that have left by the median of a live quorum.
         if len(live_norms) > (1 if len(confirmed_norms) < 5 else 2):
-            live_median = statistics.median_low(live_norms.values())
-            self.max_median = max(self.max_median, min(live_median, limit))
+            floor = min(statistics.median_low(live_norms.values()), limit)
+            for key, norm in self.clipped_norms.items():
+                if self.loss_versions.get(key, -math.inf) < version - _RECENT_ROUND_COUNT:
+                    self.clipped_norms[key] = max(norm, floor)
         self.clipped_norms |= {key: min(norm, limit) for key, norm in live_norms.items()}
+        self.norm_versions |= dict.fromkeys(live_norms, version)
         self.confirmed_ids |= {
             key for key, norm in live_norms.items() if norm <= _MAX_UNCONFIRMED_NORM
         }
+        new_median = statistics.median_high(self.clipped_norms.values())
+        self.max_median = max(self.max_median, median, new_median)
 
     def restore_version(self, version: int) -> "_NormBound":
         """The servers replace discarded updates' norms by the median of `version`, if any."""
         if version < self.first_version:
             return _NormBound()
-        norms = {key: max(norm, self.max_median) for key, norm in self.clipped_norms.items()}
-        return replace(self, clipped_norms=norms)
+        medians = [value for key, value in self.max_median_by_version.items() if key >= version]
+        # The servers use a later version's median if they no longer have that of `version`.
+        is_recorded = 0 < len(medians) < DEFAULT_RETAINED_VERSIONS
+        median = medians[0] if is_recorded else max(medians, default=self.max_median)
+        norms = {
+            key: median if self.norm_versions[key] > version else max(norm, median)
+            for key, norm in self.clipped_norms.items()
+        }
+        return replace(self, clipped_norms=norms, max_median=median)
 
     def compute_max_typical_norm(self) -> float:
         """After the median has fallen, a norm still counts up to the earlier typical norms."""
@@ -86,15 +110,15 @@ def check_step_lengths(history: History) -> Iterator[Violation]:
             bound = _NormBound()
         elif report["restored_version"] is not None:
             bound = bound.restore_version(report["restored_version"])
-        if not deltas:
-            continue
         names = [name for layer in report["layers"] for name in layer["tensor_names"]]
         live_norms = {
             member_id: float(np.linalg.norm(values))
             for member_id, delta in deltas.items()
             if np.square(values := join_tensors(delta, names)).mean() > _MIN_MEAN_SQUARE
         }
-        bound.record_norms(number, live_norms)
+        bound.record_round(number, report["updates"], live_norms)
+        if not deltas:
+            continue
         base, model = history.load_model(number - 1), history.load_model(number)
         if base and model and bound.clipped_norms:
             step = join_tensors(model.weights, names) - join_tensors(base.weights, names)
