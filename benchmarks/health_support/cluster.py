@@ -57,8 +57,8 @@ def print_result(name, result):
     print(name, json.dumps(rounded))
 
 
-def create_testbed(arguments):
-    """Return a cluster that is not started. Its rounds close at the last member's update."""
+def create_testbed(arguments, server_count=SERVER_COUNT, worker_count=2, rounds=None):
+    """Return a cluster that is not started. By default, rounds close at the last update."""
     generator, model_path = np.random.default_rng(0), arguments.directory / "initial.safetensors"
     size = arguments.parameters // _LAYER_COUNT
     weights = {
@@ -66,7 +66,7 @@ def create_testbed(arguments):
         for index in range(_LAYER_COUNT)
     }
     write_model(weights, model_path)
-    rounds = RoundSettings(
+    rounds = rounds or RoundSettings(
         round_seconds=0.05,
         min_updates=arguments.members,
         retained_versions=2,
@@ -74,9 +74,9 @@ def create_testbed(arguments):
     )
     plan = DeploymentPlan(
         model_path,
-        parse_addresses(list(map(namespaces.get_server_address, range(SERVER_COUNT)))),
+        parse_addresses(list(map(namespaces.get_server_address, range(server_count)))),
         generate_member_ids(arguments.members),
-        {"http_worker_count": 2, "compute_worker_count": 2, "rounds": rounds},
+        {"http_worker_count": worker_count, "compute_worker_count": worker_count, "rounds": rounds},
     )
     deployment = provision_deployment(arguments.directory / "cluster", plan)
     testbed = Testbed(arguments.directory, LocalCluster(deployment, [], is_new=True))

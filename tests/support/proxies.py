@@ -27,7 +27,7 @@ class TcpProxy(socketserver.ThreadingTCPServer):
         self.bytes_per_second = bytes_per_second
         self.cut_after_bytes = cut_after_bytes
         self.uploaded_bytes = self.downloaded_bytes = self.connection_count = self.cut_count = 0
-        self._stalled_count = 0
+        self.closed_count = self._stalled_count = 0
         self._lock = threading.Lock()
         self._is_stopped = False
 
@@ -57,6 +57,8 @@ class TcpProxy(socketserver.ThreadingTCPServer):
             connection_number = self.connection_count
         with suppress(OSError), self.connect_to_target(downstream) as upstream:
             self._forward(downstream, upstream, connection_number)
+        with self._lock:
+            self.closed_count += 1
 
     def _forward(self, downstream, upstream, connection_number):
         byte_counts = {downstream: 0, upstream: 0}

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from layerfair.client.call import Call
 from layerfair.client.delta_file import DeltaFile, UploadDtype, create_delta_file
-from layerfair.client.download import Download, Model, PartialDownload
+from layerfair.client.download import Download, Model, PartialDownloads
 from layerfair.client.errors import (
     ApiError,
     AuthenticationError,
@@ -28,7 +28,7 @@ from layerfair.client.errors import (
 )
 from layerfair.client.high_water_mark import HighWaterMark
 from layerfair.client.progress import ProgressCallback, TransferProgress
-from layerfair.client.releases import Candidate, PartialDownloads, Release, ReleaseDownloads
+from layerfair.client.releases import Candidate, Release, ReleaseDownloads
 from layerfair.client.transfer_totals import add_transfer
 from layerfair.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
@@ -124,9 +124,7 @@ class Client:
         )
         self.member_id = self.transport.kit.member_id
         self.on_progress = on_progress
-        self._lock = threading.Lock()
-        self._partial_download: PartialDownload | None = None
-        self._partial_releases: PartialDownloads = {}
+        self._partial_downloads: PartialDownloads = {}
         self._unresolved_update_ids: set[str] = set()
         self._urls_refreshed_at = time.monotonic()
 
@@ -134,8 +132,8 @@ class Client:
         """Download the latest published version, after waiting for one above `after_version`.
 
         With `timeout=None` that wait is unlimited. `timeout=0` waits neither for a version nor
-        for a server's recovery, and does not limit the download. A download that times out is
-        resumed by the next call.
+        for a server's recovery, and does not limit the download. An unfinished download is resumed
+        by the next call, also in another process.
         """
         if after_version is not None:
             after_version = operator.index(after_version)
@@ -146,31 +144,22 @@ class Client:
             ("version",),
             HighWaterMark(self.transport.state_file, "version"),
             self._report_progress,
-            after_version,
+            self._partial_downloads,
+            -1 if after_version is None else after_version,
             should_wait=timeout != 0,
         )
-        with self._lock:
-            previous, self._partial_download = self._partial_download, None
-
-        def attempt(call: Call) -> Model | None:
-            nonlocal previous
-            if previous and (after_version is None or previous.version > after_version):
-                download.resume_if_latest(call, previous)
-            previous = None
-            received = download.receive_model(call)
-            return received[1] if received else None
-
         description = "fetch_model" + ("()" if after_version is None else f"({after_version=})")
         is_waiting = after_version is not None and timeout is None
         try:
-            model = self._execute_download(description, attempt, timeout, is_waiting)
-        except RequestTimeoutError:
-            self._partial_download = download.partial or previous
-            raise
-        if model is None:
+            received = self._execute_download(
+                description, download.receive_model, timeout, is_waiting
+            )
+        finally:
+            download.keep_partial()
+        if received is None:
             raise RequestTimeoutError(f"no version after {after_version} is published")
         self._refresh_urls_if_due()
-        return model
+        return received[1]
 
     def submit_evaluation(
         self, model: Model, evaluation: Evaluation, timeout: float | None = None
@@ -247,7 +236,10 @@ class Client:
     ) -> Receipt:
         """Like `submit_update`, for an update that is already encoded."""
         encoded_evaluation = _encode_evaluation(model, evaluation)
-        upload = Upload(update_id, model.version, encoded_evaluation, file, self._report_progress)
+        directory = self.transport.state_directory
+        upload = Upload(
+            update_id, model.version, encoded_evaluation, file, directory, self._report_progress
+        )
         try:
             with _translate_refusals(update_id in self._unresolved_update_ids):
                 description = f"submit_update({update_id=})"
@@ -396,7 +388,7 @@ class Client:
     def _create_release_downloads(self, on_progress: ProgressCallback | None) -> ReleaseDownloads:
         self._refresh_urls_if_due()
         directory = self.transport.state_directory
-        return ReleaseDownloads(directory, on_progress, self._partial_releases)
+        return ReleaseDownloads(directory, on_progress, self._partial_downloads)
 
     def _get_optional(
         self,

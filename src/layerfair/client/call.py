@@ -4,11 +4,11 @@ import logging
 import math
 import random
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 
-from layerfair.client.connection import Buffer, Connection
+from layerfair.client.connection import Buffer, Connection, StallCallback
 from layerfair.client.errors import (
     PersistentFailureError,
     RateLimitedError,
@@ -68,8 +68,26 @@ class Call:
         self._retry_times: dict[str, float] = {}
         self._failure_counts: Counter[str] = Counter()
         self._offsets: Counter[str] = Counter()
+        self.sending_seconds: dict[str, float] = defaultdict(float)
+        """By URL: how long an upload's bytes took, which another server would need again."""
         self._stall_factor = 1
         self._warned_at = -math.inf
+
+    def create_parallel_call(self, url: str, timeout: float) -> "Call":
+        """Return a call for another thread's request to `url`."""
+        call = Call(self._pool, self.credential, timeout, 0)
+        call.url = url
+        return call
+
+    def resume_upload(self, url: str, offset: int, sending_seconds: float) -> bool:
+        """Adopt an earlier call's progress. Return False if `url` is no longer a known server."""
+        if url not in self._pool.urls:
+            return False
+        self.url, self._offsets[url], self.sending_seconds[url] = url, offset, sending_seconds
+        return True
+
+    def get_offset(self) -> int:
+        return self._offsets[self.url]
 
     def get_remaining_seconds(self) -> float:
         """Return a positive duration, or raise DeadlineExceededError."""
@@ -126,7 +144,8 @@ class Call:
         # A long upload stays on a server that has its bytes through a brief 503, such as during
         # an election, because another server would need all of them again.
         is_long_transfer = self._offsets[self.url] > 0 and (
-            time.monotonic() - self._started_at > _LONG_TRANSFER_SECONDS
+            max(time.monotonic() - self._started_at, self.sending_seconds[self.url])
+            > _LONG_TRANSFER_SECONDS
         )
         should_switch = isinstance(error, ServerFailedError) and not is_long_transfer
         if isinstance(error, RateLimitedError):
@@ -181,25 +200,30 @@ class Call:
         body: Iterable[Buffer] = (),
         stall_timeout: float = 10.0,
         is_long_poll: bool = False,
+        on_response_stall: StallCallback | None = None,
     ) -> Iterator[Connection]:
         """Send one request to `url`, and yield the connection if the response is successful.
 
         `stall_timeout` detects a connection that was silently dropped although the server is
         ready. It applies while the response is awaited; a body that stops moving is resumed on a
         new connection sooner. Each expiry without progress doubles them, for a slow server.
+        `on_response_stall` is called while the response is awaited, after all of `body`.
         """
         interval = LONG_POLL_PROBE_INTERVAL_SECONDS if is_long_poll else PROBE_INTERVAL_SECONDS
         monitor = StallMonitor(self._pool, self.url, interval)
         phase_timeout = min(stall_timeout, _UPLOAD_STALL_SECONDS)
+        phase_callback: StallCallback | None = None
 
         def iterate_body() -> Iterator[Buffer]:
-            nonlocal phase_timeout
+            nonlocal phase_timeout, phase_callback
             yield from body
-            phase_timeout = stall_timeout
+            phase_timeout, phase_callback = stall_timeout, on_response_stall
 
         def check_stall(active_at: float) -> None:
             self.check_deadline()
             monitor.check(active_at)
+            if phase_callback:
+                phase_callback(active_at)
             if time.monotonic() - active_at > phase_timeout * self._stall_factor:
                 self._stall_factor *= 2
                 raise RetryableError(f"no response for {time.monotonic() - active_at:.0f} s")
@@ -214,7 +238,8 @@ class Call:
         ):
             connection.send_request(method, target, headers, iterate_body(), check_stall)
             monitor.probe_interval = PROBE_INTERVAL_SECONDS
-            response, phase_timeout = connection.response, _DOWNLOAD_STALL_SECONDS
+            phase_timeout, phase_callback = _DOWNLOAD_STALL_SECONDS, None
+            response = connection.response
             self._pool.record_headers(self.url, response.headers)
             if (urls := response.headers.get(SERVERS_HEADER)) and self._pool.on_announced_urls:
                 self._pool.on_announced_urls(urls.split())

@@ -106,6 +106,12 @@ class ServerPool:
     def mark_failed(self, url: str) -> None:
         with self._lock:
             self._failed_at[url] = time.monotonic()
+            self.discard_connections(url)
+
+    def discard_connections(self, url: str) -> None:
+        """Make the next request or probe open a connection, since the open ones may be dropped."""
+        with self._lock:
+            self._probes.pop(url, None)
             for _, connection in self._idle.pop((os.getpid(), url), []):
                 connection.close()
 

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from layerfair.client.buffers import copy_weights
 from layerfair.client.call import Call
-from layerfair.client.download import Download, Model, PartialDownload
+from layerfair.client.download import Download, Model, PartialDownloads
 from layerfair.client.errors import ApiError
 from layerfair.client.held_model import HeldModel
 from layerfair.client.high_water_mark import HighWaterMark
@@ -58,10 +58,6 @@ class Candidate(NumberedWeights):
 
     release: Release | None
     """The release to compare it with, or None if there is none with the same tensors."""
-
-
-# By kind: the path and the received part of a download that failed or timed out.
-PartialDownloads = dict[ModelKind, tuple[str, PartialDownload]]
 
 
 def _request_size(call: Call, path: str, held_digests: list[str]) -> tuple[int, str | None]:
@@ -140,18 +136,19 @@ class ReleaseDownloads:
     def _receive_model(
         self, call: Call, path: str, kinds: tuple[ModelKind, ...], mark: HighWaterMark | None
     ) -> tuple[int, Model] | None:
-        download = Download(path, self.state_directory, (*kinds, "version"), mark, self.on_progress)
-        previous = self.partial_downloads.pop(download.kind, None)
-        if previous and previous[0] == path:
-            download.partial = previous[1]
+        download = Download(
+            path,
+            self.state_directory,
+            (*kinds, "version"),
+            mark,
+            self.on_progress,
+            self.partial_downloads,
+        )
         try:
             return download.receive_model(call)
         except ApiError as error:
-            download.partial = None
             if error.code in ("not_found", "evaluation_window_closed"):
                 return None
             raise
         finally:
-            # A complete one would be returned without asking whether it is still current.
-            if download.partial and download.partial.offset < len(download.partial.content):
-                self.partial_downloads[download.kind] = path, download.partial
+            download.keep_partial()

@@ -68,7 +68,7 @@ def _wait_for_ready_server(
             for url in urls
             for probe in (*(p for p in earlier if p.url == url), pool.start_probe(url))
         ]
-        ready_url = select_ready_server(pool, probes, partial(_sleep, call))
+        ready_url = select_ready_server(pool, probes, partial(_sleep, call), call.sending_seconds)
         probe_errors |= {probe.url: probe.error for probe in probes if probe.error}
         call.errors |= probe_errors | call.refusals
         if ready_url:

@@ -46,6 +46,7 @@ _MARK_KEY_BY_FILE_NAME = {
     "release.json": "release",
     PRIVACY_FILE_NAME: PRIVATE_COUNT_KEY,
 }
+_TEMPORARY_SUFFIXES = (".lock", ".partial", ".staged")
 _LOCK_TIMEOUT_SECONDS = 300.0
 _ACCESS_ERRORS = (errno.EACCES, errno.EPERM, errno.EROFS)
 
@@ -74,7 +75,7 @@ def _import_changed_files(source: Path, destination: Path) -> None:
     version_difference = _get_loop_version(source) - _get_loop_version(destination)
     paths = sorted(source.iterdir())  # Staged tensors precede the update that commits them.
     for path in paths:
-        is_temporary = path.name.startswith((".", "held-")) or path.suffix in (".lock", ".staged")
+        is_temporary = path.name.startswith((".", "held-")) or path.suffix in _TEMPORARY_SUFFIXES
         if is_temporary or path.name == _RECORD_FILE_NAME or not path.is_file():
             continue
         modified_at = _get_modification_time(path)

@@ -31,6 +31,8 @@ from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS
 from layerfair.tensors.header import SafetensorsError
 
 _WRITE_BYTES = 2 << 20
+# A connection can be dropped silently, and its upload resumes from the end of the file.
+_WRITE_INTERVAL_SECONDS = 0.5
 # Enough to reopen the sender's window. With more, a queued upload would be received whole long
 # before it is stored, and its member would wait that long for the receipt.
 _QUEUED_READ_BYTES = 256 * 1024
@@ -77,11 +79,17 @@ class Spool:
 
     async def receive_until(self, size: int) -> None:
         """Write the body to the file until it has `size` bytes, or all that the request has."""
+        is_idle = False
         while self.received_size < min(size, self.total_size):
             target = min(size, self.total_size, self.received_size + _WRITE_BYTES)
             pieces: list[bytes] = []
             try:
-                await self._read_pieces(pieces, target - self.received_size)
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(None if is_idle else _WRITE_INTERVAL_SECONDS):
+                        await self._read_pieces(
+                            pieces, 1 if is_idle else target - self.received_size
+                        )
+                is_idle = not pieces
             finally:
                 # What arrived before a failure is kept, for the upload to resume from.
                 await asyncio.to_thread(self._write_pieces, pieces)

@@ -27,6 +27,10 @@ class Scratch:
         return self.root / "uploads"
 
     @property
+    def finished_uploads(self) -> Path:
+        return self.root / "finished-uploads"
+
+    @property
     def tiles(self) -> Path:
         """Where fetched tiles are kept between passes."""
         return self.root / "decoded"
@@ -42,7 +46,7 @@ class Scratch:
 
     @property
     def _directories(self) -> tuple[Path, ...]:
-        return (self.models.directory, self.uploads, self.tiles, self.jobs)
+        return (self.models.directory, self.uploads, self.finished_uploads, self.tiles, self.jobs)
 
     def probe_directories(self) -> None:
         """Create those that are missing, and raise OSError unless a file can be created in each."""

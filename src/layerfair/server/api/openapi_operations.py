@@ -200,8 +200,8 @@ _MEMBER_OPERATIONS = (
     ),
     Operation(
         "GET /v1/uploads/{upload_id}", "getUploadOffset", "member",
-        "Get the byte count that this server holds of an upload",
-        {200: _as_json(create_object({"offset": COUNT}))},
+        "Get the byte count that this server holds of an upload, or its receipt",
+        {200: _as_json(create_object({"offset": COUNT}, receipt=refer_to("Receipt")))},
     ),
     Operation(
         "GET /v1/reports/{round_number}", "getReport", "any credential",

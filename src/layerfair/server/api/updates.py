@@ -27,6 +27,7 @@ from layerfair.server.api.parsing import (
 )
 from layerfair.server.api.problems import find_problem
 from layerfair.server.api.served_model import get_model_context, get_served_model
+from layerfair.server.finished_uploads import find_update_id, record_finished_upload
 from layerfair.server.ingest import UpdateStream, ensure_disk_space, ingest_update, open_update_file
 from layerfair.server.node import NODE
 from layerfair.server.spool import Extent, get_upload_path, get_upload_size, open_spool
@@ -104,6 +105,8 @@ async def put_update(request: web.Request) -> web.Response:
             # Receiving the body may have taken minutes, in which the receipt can have changed.
             outcome = await context.lookup.find_outcome(member_id, submission.update_id) or outcome
             receipt = match_duplicate(outcome, digest)
+        if path:
+            record_finished_upload(context.node.scratch, path, submission.update_id)
     return web.json_response(vars(receipt))
 
 
@@ -139,9 +142,14 @@ async def get_receipt(request: web.Request) -> web.Response:
 
 @routes.get("/v1/uploads/{upload_id}")
 async def get_upload_offset(request: web.Request) -> web.Response:
-    directory = request.app[NODE].scratch.uploads
-    path = get_upload_path(directory, get_member_id(request), request.match_info["upload_id"])
-    return web.json_response({"offset": get_upload_size(path)})
+    scratch, member_id = request.app[NODE].scratch, get_member_id(request)
+    path = get_upload_path(scratch.uploads, member_id, request.match_info["upload_id"])
+    state: dict[str, object] = {"offset": get_upload_size(path)}
+    if (update_id := find_update_id(scratch, path)) and (
+        outcome := await get_model_context(request).lookup.find_outcome(member_id, update_id)
+    ):
+        state["receipt"] = vars(outcome.receipt)
+    return web.json_response(state)
 
 
 @routes.put("/v1/evaluations/{version}", name="confirming-evaluation")
