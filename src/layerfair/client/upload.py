@@ -91,7 +91,7 @@ class Upload:
                 self._file.validate()  # A bad value is reported at once, also during an outage.
             self._record_progress(call)
             raise
-        upload_record.delete_record(self._record_path, self._upload_id)
+        upload_record.delete_record(self._record_path, self._update_id)
         return receipt
 
     @cached_property

@@ -50,7 +50,7 @@ def write_record(path: Path, record: UploadRecord) -> None:
         temporary_path.replace(path)
 
 
-def delete_record(path: Path, upload_id: str) -> None:
-    if (record := read_record(path)) and record.upload_id == upload_id:
+def delete_record(path: Path, update_id: str) -> None:
+    if (record := read_record(path)) and record.update_id == update_id:
         with suppress(OSError):
             path.unlink()
