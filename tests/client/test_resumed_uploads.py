@@ -1,6 +1,5 @@
 """Uploads repeat no bytes after a process restart, a reset or a silently dropped connection."""
 
-import json
 import select
 import time
 import uuid
@@ -21,7 +20,11 @@ from support.restarted_clients import (
 )
 
 from layerfair.client import UpdateIdConflictError, failover
+from layerfair.client.call import Call, DeadlineExceededError
+from layerfair.client.delta_file import create_delta_file
 from layerfair.client.pool import Probe
+from layerfair.client.upload import Upload
+from layerfair.client.upload_record import FILE_NAME, read_record
 
 
 @pytest.fixture(scope="module")
@@ -37,6 +40,10 @@ def create_client(cluster, tmp_path):
         yield create_client
 
 
+def read_upload_id(client):
+    return read_record(client.transport.state_directory / FILE_NAME).upload_id
+
+
 def count_uploaded_bytes(client):
     return sum(proxy.uploaded_bytes for proxy in client.proxies)
 
@@ -50,8 +57,7 @@ def test_an_upload_survives_a_killed_process(cluster, create_client, is_same_con
     (proxy,) = wait_until(lambda: [p for p in client.proxies if p.uploaded_bytes > 1_000_000])
     client.close()
     wait_until(lambda: proxy.closed_count == proxy.connection_count)
-    record = json.loads((client.transport.state_directory / "upload.partial").read_text())
-    (path,) = wait_until(lambda: list(uploads.glob(f"*.{record['upload_id']}")))
+    (path,) = wait_until(lambda: list(uploads.glob(f"*.{read_upload_id(client)}")))
     wait_until(lambda: path.stat().st_size > proxy.uploaded_bytes - OVERHEAD_BYTES)
 
     client, earlier_bytes = create_client(proxies=client.proxies), count_uploaded_bytes(client)
@@ -62,6 +68,42 @@ def test_an_upload_survives_a_killed_process(cluster, create_client, is_same_con
     assert expected_bytes < count_uploaded_bytes(client) < expected_bytes + 2 * OVERHEAD_BYTES
     client.submit_update(model, weights, EVALUATION, update_id)  # Other values would conflict.
     assert list_partial_files(client) == []
+
+
+def test_a_resumed_upload_waits_for_the_bytes_that_are_still_in_transit(
+    cluster, create_client, monkeypatch
+):
+    client, member = create_client(), connect_members(cluster)[0]
+    model, update_id = client.fetch_model(), uuid.uuid4().hex
+    file = create_delta_file(model, perturb_weights(model), "float32")
+    content, remaining_offsets = b"".join(file.iterate_blocks()), [4_000_000, 2_000_000]
+
+    def fail_attempt(upload, call):
+        call.record_offset(4_000_000)
+        raise DeadlineExceededError
+
+    with monkeypatch.context() as patch, pytest.raises(TimeoutError):  # noqa: PT012
+        patch.setattr(Upload, "_send", fail_attempt)
+        client.submit_file(model, file, EVALUATION, update_id)
+    upload_id = read_upload_id(client)
+
+    def wait_for_offset(offset):
+        wait_until(lambda: member.get_json(f"/v1/uploads/{upload_id}")["offset"] == offset)
+
+    def deliver_bytes(call, seconds):
+        if remaining_offsets:
+            offset = remaining_offsets.pop()
+            connection.sendall(content[offset // 2 : offset])
+            wait_for_offset(offset)
+
+    monkeypatch.setattr(Call, "sleep", deliver_bytes)
+    headers = {"Layerfair-Upload-Id": upload_id}
+    with member.start_update(
+        update_id, member.fetch_model(), content, 1_000_000, headers
+    ) as connection:
+        wait_for_offset(1_000_000)
+        client.submit_file(model, file, EVALUATION, update_id)
+    assert count_uploaded_bytes(client) < MODEL_BYTES - 4_000_000 + OVERHEAD_BYTES
 
 
 class DroppingProxy(TcpProxy):

@@ -23,6 +23,8 @@ RECEIPT_KEYS = ("update_id", "state", "round_number", "reason")
 # A busy server stops reading an upload until older ones have finished.
 _STALL_TIMEOUT_SECONDS = 120.0
 _POLL_TIMEOUT_SECONDS = 10.0
+# A server extends the offset at least twice a second while bytes arrive.
+_DRAIN_POLL_SECONDS = 1.0
 # A server loses what arrives before it starts reading the body if the connection is then cut. A
 # retry waits this long after its header, so that it advances however early each connection ends.
 _RETRY_BODY_DELAY_SECONDS = 0.2
@@ -79,9 +81,10 @@ class Upload:
 
     def attempt(self, call: Call) -> dict[str, Any]:
         """Send the bytes that the call's server lacks, and return the receipt."""
-        if is_first_attempt := not self._confirmed_offsets:
-            self._resume_earlier_upload(call)
+        is_first_attempt = not self._confirmed_offsets
         try:
+            if is_first_attempt:
+                self._resume_earlier_upload(call)
             receipt = self._send(call)
         except DeadlineExceededError:
             self._record_progress(call)
@@ -108,6 +111,17 @@ class Upload:
             and call.resume_upload(record.url, record.offset, record.sending_seconds)
         ):
             self._upload_id, self._confirmed_offsets[record.url] = record.upload_id, 0
+            self._wait_for_buffered_bytes(call)
+
+    def _wait_for_buffered_bytes(self, call: Call) -> None:
+        """The kernel still sends what a process wrote before it ended, for seconds at 1 Mbit/s."""
+        previous_offset = 0
+        while call.get_remaining_seconds() > _POLL_TIMEOUT_SECONDS:
+            offset = self._request_state(call)["offset"]
+            if not previous_offset < offset < self._file.header.file_size:
+                return
+            previous_offset = offset
+            call.sleep(_DRAIN_POLL_SECONDS)
 
     def _record_progress(self, call: Call) -> None:
         self._recorded_at = time.monotonic()
