@@ -30,10 +30,10 @@ from health_support.cluster import (
     print_result,
 )
 from support.cluster import wait_until
-from support.members import EVALUATION, perturb_weights
+from support.members import PerturbedModel
 
 from layerfair import Client
-from layerfair.client.member import LocalModel, iterate_versions
+from layerfair.client.member import iterate_versions
 from layerfair.client.progress import ConsoleReporter
 from layerfair.config import RoundSettings
 
@@ -44,18 +44,6 @@ VERDICT_BY_FAULT = {"reset": "reject with tcp reset", "drop": "drop"}
 DEFAULT_CASES = [
     f"{fault}:{rate}:{rate}" for rate in (2, 1) for fault in ("none", "reset", "drop", "restart")
 ]
-
-
-class PerturbedModel(LocalModel):
-    def load_weights(self, model):
-        self.model = model
-        return model
-
-    def evaluate_weights(self):
-        return EVALUATION
-
-    def get_weights(self):
-        return perturb_weights(self.model)
 
 
 class LinkedMember:

@@ -9,12 +9,18 @@ import numpy as np
 import pytest
 from safetensors.numpy import save_file
 from support.cluster import start_cluster, wait_until
-from support.members import EVALUATION, create_large_weights, perturb_weights, publish_next_version
+from support.members import (
+    EVALUATION,
+    PerturbedModel,
+    create_large_weights,
+    perturb_weights,
+    publish_next_version,
+)
 from support.nginx import run_nginx
 from support.proxies import TcpProxy, copy_kit
 
 from layerfair import Client, Evaluation, LayerfairError
-from layerfair.client.member import LocalModel, iterate_versions
+from layerfair.client.member import iterate_versions
 from layerfair.errors import ConfigurationError
 
 WEIGHTS = create_large_weights(200_000)  # Below nginx's default body limit of 1 MB.
@@ -57,18 +63,6 @@ def nginx_url(cluster, tmp_path_factory):
 @pytest.fixture
 def create_kit(cluster, tmp_path):
     return lambda url: copy_kit(cluster.member_kits["member-001"], tmp_path / "kit", [url])
-
-
-class PerturbedModel(LocalModel):
-    def load_weights(self, model):
-        self.model = model
-        return model
-
-    def evaluate_weights(self):
-        return EVALUATION
-
-    def get_weights(self):
-        return perturb_weights(self.model)
 
 
 def publish_unevaluated_version(cluster):

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from support.cluster import create_small_weights, start_cluster
 from support.commands import run_command
-from support.members import EVALUATION, perturb_weights, publish_next_version
+from support.members import EVALUATION, PerturbedModel, perturb_weights, publish_next_version
 from support.proxies import copy_kit
 
 from layerfair import Client
@@ -21,7 +21,7 @@ from layerfair.client.best_versions import (
     read_best_version,
 )
 from layerfair.client.held_model import HeldModel
-from layerfair.client.member import LocalModel, iterate_versions
+from layerfair.client.member import iterate_versions
 from layerfair.client.outbox import load_update, save_update
 from layerfair.client.state import lock_file
 from layerfair.errors import ConfigurationError
@@ -127,18 +127,6 @@ def test_the_best_version_is_read_from_a_read_only_volume(kit_directory, tmp_pat
     (directory / "best.lock").mkdir()
     monkeypatch.setattr(os, "access", lambda path, mode: path != directory)
     assert load_best_version(kit_directory, tmp_path).version == 0
-
-
-class PerturbedModel(LocalModel):
-    def load_weights(self, model):
-        self.model = model
-        return model
-
-    def evaluate_weights(self):
-        return EVALUATION
-
-    def get_weights(self):
-        return perturb_weights(self.model)
 
 
 def test_the_loop_trains_again_in_place_of_a_damaged_update(kit_directory, caplog):

@@ -4,6 +4,7 @@ import numpy as np
 from support.cluster import wait_until
 
 from layerfair import Evaluation
+from layerfair.client.member import LocalModel
 
 EVALUATION = Evaluation(loss=0.5, accuracy=0.8, sample_count=100)
 
@@ -22,6 +23,18 @@ def perturb_weights(model, seed=0):
         name: array + 0.01 * generator.standard_normal(array.shape, np.float32)
         for name, array in model.published_weights.items()
     } | {name: model.published_weights[name] for name in model.frozen_names}
+
+
+class PerturbedModel(LocalModel):
+    def load_weights(self, model):
+        self.model = model
+        return model
+
+    def evaluate_weights(self):
+        return EVALUATION
+
+    def get_weights(self):
+        return perturb_weights(self.model)
 
 
 def publish_next_version(client, tied_names=()):
