@@ -90,6 +90,13 @@ async def stall_request(*arguments):
     return await send_request(*arguments)
 etcd_cluster.{function} = stall_request
 """
+REFUSE_RECORDS = """
+from layerfair.errors import UnavailableError
+from layerfair.supervisor.log_recorder import LogRecorder
+async def refuse_record(*arguments):
+    raise UnavailableError("the record was refused")
+LogRecorder.record_revision = refuse_record
+"""
 REFUSE_MARKERS = """
 def refuse_marker(event, arguments):
     if event in {events} and "unproven-peer" in str(arguments):
@@ -606,7 +613,9 @@ async def test_reboot_of_a_voter_before_a_promotion_needs_no_operator(
 
     _, b, c = servers = (await start_metadata_cluster(3)).servers
     c.wipe()
-    start_with_patch(c, STALL_REQUEST.format(function=function, resume_path=tmp_path / "resume"))
+    stall_request = STALL_REQUEST.format(function=function, resume_path=tmp_path / "resume")
+    # A hedged request can make the learner record an entry, which proves the voter's log complete.
+    start_with_patch(c, stall_request + REFUSE_RECORDS)
     await wait_for_log(c, "the request has stalled")
     b.kill()
     PositionCopies(b.config).memory_path.unlink()
