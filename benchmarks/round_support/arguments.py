@@ -73,6 +73,12 @@ def _add_load_options(parser: ArgumentParser) -> None:
         dest="has_observer",
         help="also time a whole download of each version",
     )
+    parser.add_argument(
+        "--read-reports",
+        action="store_true",
+        dest="reads_reports",
+        help="each member reads the status and the previous report before its upload",
+    )
     _add_option(parser, "--timeout", float, LoadOptions.timeout, "seconds for any one wait")
 
 

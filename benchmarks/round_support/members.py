@@ -36,6 +36,7 @@ from round_support.workload import Workload
 _POLL_SECONDS = 0.2
 _LONG_POLL_SECONDS = 30
 _MAX_SINGLE_MEMBER_PROCESSES = 50
+_CONNECTING_THREAD_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -54,6 +55,7 @@ class LoadOptions:
     upload_dtype: str = DEFAULT_UPLOAD_ENCODING
     downloads: str = "steps"
     has_observer: bool = False
+    reads_reports: bool = False
     max_transfer_count: int | None = None
     record_counts: Callable[[int], None] = lambda round_number: None
     """Called after each round, and with 0 before the first."""
@@ -150,8 +152,21 @@ class _Member:
         evaluation = self.workload.generate_evaluation(self.index, model.version)
         self.client.submit_evaluation(model, evaluation, self.options.timeout)
 
+    def read_documents(self, version: int) -> None:
+        """Time the requests for the status, and for the report of `version` if it has one."""
+        paths = {"status": "/v1/status"} | ({"report": f"/v1/reports/{version}"} if version else {})
+        for name, path in paths.items():
+            self.times = {"started_at": time.time()}
+            body = self.client.transport.request_bytes("GET", path, timeout=self.options.timeout)
+            if self.client.member_id.encode() not in body and name == "status":
+                raise BenchmarkError(f"{path} does not name member {self.client.member_id}")
+            self._append_record(f"{name}_read", version + 1)
+
     def run_round(self, base: Model, start_at: float) -> None:
         time.sleep(max(0.0, start_at - time.time()))
+        if self.options.reads_reports:
+            with self.transfer_slots:
+                self.read_documents(base.version)
         with self.transfer_slots:
             self.upload_update(base)
         self.download_model(base)
@@ -168,7 +183,10 @@ def _hold_initial_model(workload: Workload, digest: str, clients: list[Client]) 
 def _run_process(workload: Workload, options: LoadOptions, indices: range, barrier: Any) -> None:
     slots = threading.Semaphore(options.max_transfer_count or len(indices))
     members = {index: _Member(workload, options, index, slots) for index in indices}
-    statuses = [member.client.get_status(options.timeout) for member in members.values()]
+    with ThreadPoolExecutor(_CONNECTING_THREAD_COUNT) as executor:
+        statuses = list(
+            executor.map(lambda member: member.client.get_status(options.timeout), members.values())
+        )
     digest, client = statuses[0]["digest"], members[indices[0]].client
     # The client sends trained minus base weights. With a zero base it sends the generated values
     # whatever was published. The zeros are written, so that reading them costs what weights would.

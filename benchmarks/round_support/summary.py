@@ -18,6 +18,8 @@ _LABELS = {
     "ack_p50": "Last byte to acknowledgement, p50 (s)",
     "ack_p99": "Last byte to acknowledgement, p99 (s)",
     "ack_max": "Last byte to acknowledgement, max (s)",
+    "status_p99": "Status, p99 (s)",
+    "report_p99": "Report, p99 (s)",
     "ingest": "First byte to last acknowledgement (s)",
     "ingest_gb_per_second": "Ingest (GB/s)",
     "last_ack_to_close": "Last acknowledgement to close (s)",
@@ -58,6 +60,11 @@ def _summarize_usage(run: Run, start: float, stop: float) -> Record:
         "peak_memory_gb": max(server["peak_memory_gb"] for server in servers.values()),
         "servers": servers,
     }
+
+
+def _get_read_p99(run: Run, kind: str, round_number: int) -> float | None:
+    seconds = [r["finished_at"] - r["started_at"] for r in run.select_records(kind, round_number)]
+    return np.quantile(seconds, 0.99, method="higher") if seconds else None
 
 
 def _check_report(run: Run, report: Record, uploads: list[Record], downloads: list[Record]) -> None:
@@ -113,6 +120,8 @@ def summarize_round(run: Run, round_number: int) -> Record:
         "ack_p50": np.quantile(latencies, 0.5),
         "ack_p99": np.quantile(latencies, 0.99, method="higher"),
         "ack_max": max(latencies),
+        "status_p99": _get_read_p99(run, "status_read", round_number),
+        "report_p99": _get_read_p99(run, "report_read", round_number),
         "ingest": ingest,
         "ingest_gb_per_second": len(uploads) * upload_mb / 1e3 / ingest,
         "last_ack_to_close": closed_at - last_ack_at,
