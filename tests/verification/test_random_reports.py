@@ -18,6 +18,7 @@ from layerfair._support.serialization import encode_json
 from layerfair.protocol.evaluation import validate_evaluation
 from layerfair.rounds.evaluations import reduce_evaluation
 from layerfair.rounds.last_known import apply_evaluations, select_needed_scores
+from layerfair.rounds.member_cache import MemberCache
 from layerfair.rounds.records import Commitment, CommittedRound
 from layerfair.rounds.releases.records import (
     Candidate,
@@ -36,6 +37,7 @@ from layerfair.verification.content import create_evaluation, draw_extreme_value
 PRIMARY_METRICS = ["auc", "average_precision", "recall_at_0.01", "balanced_accuracy", "accuracy"]
 VERSION_COUNT = 5
 CONFUSION_MATRIX_SHARE = 0.3
+SHARED_CACHE = MemberCache()
 
 
 def draw_evaluation(generator, member_id, version, extreme_share):
@@ -61,6 +63,9 @@ def iterate_round_reports(version, member_ids, evaluations, last_known, primary_
     )
     for revision in (1, 2):
         report = build_report(CommittedRound(record, evaluations), {}, revision)
+        assert (
+            build_report(CommittedRound(record, evaluations), {}, revision, SHARED_CACHE) == report
+        )
         yield report, anonymize_report(report, "m0")
 
 

@@ -14,6 +14,7 @@ from typing import TypeVar
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.archive.frames import decode_content, is_round_lost, split_frames
 from layerfair.archive.index import ArchiveIndex, IndexUnavailableError
+from layerfair.archive.recent_rounds import RecentRounds
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Snapshot
 from layerfair.protocol.report import OwnResults, Summary
@@ -79,6 +80,9 @@ class RoundLookup:
     _summary_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     _round_numbers: dict[int, int] = field(default_factory=dict)
 
+    def __post_init__(self) -> None:
+        self._recent_rounds = RecentRounds(self.metadata)
+
     async def find_outcome(
         self, member_id: str, update_id: str, snapshot: Snapshot | None = None
     ) -> UpdateOutcome | None:
@@ -129,6 +133,8 @@ class RoundLookup:
 
     async def get_round(self, number: int) -> CommittedRound:
         """Return the record and evaluations of the committed round `number`."""
+        if committed := await self._recent_rounds.read_round(number):
+            return committed
         return await self._decode_round(await self._read_rounds([number]), number)
 
     async def iterate_rounds(self, numbers: Sequence[int]) -> AsyncIterator[CommittedRound]:

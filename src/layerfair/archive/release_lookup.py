@@ -1,6 +1,8 @@
 """Look up the reports of releases and candidates, in the metadata or else in the archive."""
 
 import asyncio
+import math
+import time
 import zlib
 from dataclasses import dataclass, field
 from typing import Literal
@@ -11,6 +13,7 @@ from layerfair.archive.lookup import RoundLookup
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Snapshot
 from layerfair.rounds import keys
+from layerfair.rounds.member_cache import MemberCache
 from layerfair.rounds.records import Archive, find_record, get_archive, get_record
 from layerfair.rounds.releases.records import CandidateResults, ReleaseResults, get_releases
 from layerfair.rounds.releases.reports import CandidateReporter, ReleaseReporter
@@ -45,6 +48,8 @@ class _CachedReporter:
     results: ReleaseResults | None = None
     source_state: object = None
     """The state of the evaluations of `results.source_version` that `reporter` includes."""
+    rebuilt_at: float = -math.inf
+    """When the reads for `reporter` began."""
 
 
 @dataclass
@@ -55,6 +60,9 @@ class ReleaseLookup:
     network: ShardNetwork
     rounds: RoundLookup
     _reporters: dict[ReportKind, dict[int, _CachedReporter]] = field(default_factory=dict)
+    _members: MemberCache = field(default_factory=MemberCache)
+    _build_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Concurrent requests share a build, which takes time in proportion to the members."""
 
     async def list_recent(self, kind: ReportKind) -> list[Reporter]:
         prefix = keys.RELEASE_RESULTS if kind == "releases" else keys.CANDIDATE_RESULTS
@@ -63,16 +71,10 @@ class ReleaseLookup:
         return [await self.get_reporter(kind, number) for number in numbers]
 
     async def get_reporter(self, kind: ReportKind, number: int) -> Reporter:
-        cache = self._reporters.setdefault(kind, {})
-        if (cached := cache.get(number)) is None:
-            if kind == "releases":
-                results = await self._read_release(number)
-                cached = _CachedReporter(ReleaseReporter(results), results)
-            else:
-                cached = _CachedReporter(CandidateReporter(await self._read_candidate(number)))
-            cache[number] = cached
-            if len(cache) > RECENT_REPORT_COUNT:
-                del cache[min(cache)]
+        requested_at = time.monotonic()
+        cached = self._reporters.get(kind, {}).get(number) or await self._load_reporter(
+            kind, number
+        )
         if cached.results and (version := cached.results.source_version) is not None:
             round_number = await self.rounds.find_round_number(self.network, version)
             evaluations = keys.build_range(keys.EVALUATIONS, round_number, count_only=True)
@@ -83,19 +85,41 @@ class ReleaseLookup:
                 round_number <= get_archive(snapshot).watermark,
             )
             if state != cached.source_state:
-                reporter = await self._build_version_reporter(cached.results, version)
-                cached.reporter, cached.source_state = reporter, state
+                async with self._build_lock:
+                    if cached.rebuilt_at <= requested_at:
+                        started_at = time.monotonic()
+                        cached.reporter = await self._build_version_reporter(
+                            cached.results, version
+                        )
+                        cached.source_state, cached.rebuilt_at = state, started_at
         return cached.reporter
+
+    async def _load_reporter(self, kind: ReportKind, number: int) -> _CachedReporter:
+        async with self._build_lock:
+            cache = self._reporters.setdefault(kind, {})
+            if cached := cache.get(number):
+                return cached
+            if kind == "releases":
+                results = await self._read_release(number)
+                cached = _CachedReporter(ReleaseReporter(results), results)
+            else:
+                cached = _CachedReporter(CandidateReporter(await self._read_candidate(number)))
+            cache[number] = cached
+            if len(cache) > RECENT_REPORT_COUNT:
+                del cache[min(cache)]
+            return cached
 
     async def _build_version_reporter(self, results: ReleaseResults, version: int) -> Reporter:
         if version == 0:
             evaluations = await self.rounds.list_evaluations(self.network, 0)
-            return ReleaseReporter(results.add_evaluations(evaluations, {}))
+            return ReleaseReporter(results.add_evaluations(evaluations, {}), self._members)
         if (source := await self.rounds.read_round_without_index(self.network, version)) is None:
             return ReleaseReporter(results)
         commitment, member_ids = source.record.commitment, {e.member_id for e in source.evaluations}
         last_known = commitment.select_last_known(member_ids) if commitment else {}
-        return ReleaseReporter(results.add_evaluations(source.evaluations, last_known))
+        return ReleaseReporter(
+            results.add_evaluations(source.evaluations, last_known), self._members
+        )
 
     async def _read_release(self, number: int) -> ReleaseResults:
         key = keys.build_key(keys.RELEASE_RESULTS, number)

@@ -25,6 +25,7 @@ from layerfair.protocol.report import (
     flatten_statistics,
 )
 from layerfair.rounds.last_known import complete_evaluation, has_confusion_matrix
+from layerfair.rounds.member_cache import MemberCache
 from layerfair.rounds.records import (
     Commitment,
     CommittedRound,
@@ -55,7 +56,9 @@ class _Revision:
     published_table: ScoreTable
 
 
-def _select_revision(committed: CommittedRound, number: int | None) -> _Revision:
+def _select_revision(
+    committed: CommittedRound, number: int | None, members: MemberCache
+) -> _Revision:
     record = committed.record
     publication, commitment = record.publication, record.commitment
     if publication is None or commitment is None:
@@ -74,19 +77,21 @@ def _select_revision(committed: CommittedRound, number: int | None) -> _Revision
         commitment.select_last_known(by_member),
         commitment.has_merged_scores,
         primary_metric=record.primary_metric,
+        members=members,
     )
-    published_table = publish_scores(table, choose_published_metric(table, record.primary_metric))
+    published_metric = choose_published_metric(table, record.primary_metric)
+    published_table = publish_scores(table, published_metric, members)
     return _Revision(number, record, publication, commitment, by_member, table, published_table)
 
 
 def build_round_table(committed: CommittedRound) -> ScoreTable:
     """Return the members' scores in the latest revision of the report."""
-    return _select_revision(committed, None).table
+    return _select_revision(committed, None, MemberCache()).table
 
 
 def summarize_round(committed: CommittedRound) -> Summary:
     """Summarize the latest revision of the report."""
-    return _build_summary(_select_revision(committed, None))
+    return _build_summary(_select_revision(committed, None, MemberCache()))
 
 
 def _build_summary(revision: _Revision) -> Summary:
@@ -143,35 +148,40 @@ def build_report(
     committed: CommittedRound,
     tensor_names: Mapping[str, Sequence[str]],
     revision: int | None = None,
+    cache: MemberCache | None = None,
 ) -> Report:
     """Build the whole report, by default its latest revision.
 
-    `tensor_names` is by layer name, in the order of the schema's layers.
+    `tensor_names` is by layer name, in the order of the schema's layers. With the `cache` of
+    another revision, only the members that differ are described again.
     """
-    selected = _select_revision(committed, revision)
+    cache = cache or MemberCache()
+    selected = _select_revision(committed, revision, cache)
     record, publication, summary = selected.record, selected.publication, _build_summary(selected)
     table, last_known = selected.table, selected.commitment.select_last_known(selected.evaluations)
     rejections, names_by_index = publication.rejections, list(tensor_names.values())
     if not selected.commitment.has_merged_scores:
         last_known = {k: v for k, v in last_known.items() if k not in selected.table.evaluations}
     members = {
-        member_id: describe_member(selected.evaluations.get(member_id), last_known.get(member_id))
-        for member_id in sorted(selected.evaluations.keys() | last_known.keys())
+        key: cache.get_result(
+            key, describe_member, selected.evaluations.get(key), last_known.get(key)
+        )
+        for key in sorted(selected.evaluations.keys() | last_known.keys())
     }
     for member_id, version in selected.commitment.last_evaluated_versions.items():
         if member_id not in selected.evaluations:
-            members[member_id]["last_evaluated_version"] = version
+            members[member_id] = {**members[member_id], "last_evaluated_version": version}
     for member_id, code in selected.commitment.refusal_codes.items():
         if member_id not in selected.evaluations:
-            members[member_id]["refusal_code"] = code
+            members[member_id] = {**members[member_id], "refusal_code": code}
     return {
         **summary,
         "visibility": "named",
         "members": members,
         "other_accuracies": [],
         "other_scores": [],
-        "behind_member_ids": table.list_behind_members(table),
-        "anonymous_behind_member_ids": table.list_behind_members(selected.published_table),
+        "behind_member_ids": table.list_behind_members(table, cache),
+        "anonymous_behind_member_ids": table.list_behind_members(selected.published_table, cache),
         "outlier_member_ids": list(publication.outlier_member_ids),
         "layers": [_describe_layer(layer, tensor_names) for layer in publication.layers],
         "updates": [
@@ -184,9 +194,7 @@ def build_report(
             for update in publication.updates
             if update.member_id in rejections
         ],
-        "evaluations": {
-            key: _describe_evaluation(value) for key, value in record.evaluations.items()
-        },
+        "evaluations": cache.get_result(None, _describe_evaluations, record.evaluations),
         "restore_version": record.restore_version,
         "restore_release": _describe_release(record.restore_release),
         "has_paired_evaluations": record.has_paired_evaluations,
@@ -229,6 +237,12 @@ def _describe_evaluation(evaluation: EvaluationSummary) -> ReportedEvaluation:
     if metrics := evaluation.named_scores:
         entry["metrics"] = metrics
     return entry
+
+
+def _describe_evaluations(
+    evaluations: Mapping[str, EvaluationSummary],
+) -> dict[str, ReportedEvaluation]:
+    return {key: _describe_evaluation(value) for key, value in evaluations.items()}
 
 
 def _describe_release(release: ReleaseReference | None) -> ReportedRelease | None:

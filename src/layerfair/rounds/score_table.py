@@ -4,8 +4,8 @@ import math
 import statistics
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
-from functools import partial
+from dataclasses import dataclass, field, replace
+from functools import cache, lru_cache, partial
 from operator import attrgetter
 from typing import TypeVar
 
@@ -28,6 +28,7 @@ from layerfair.protocol.report import (
     Statistics,
 )
 from layerfair.rounds.last_known import LastKnown, complete_evaluation, has_confusion_matrix
+from layerfair.rounds.member_cache import MemberCache
 from layerfair.rounds.records import LastKnownScores, StoredEvaluation
 
 LARGEST_MEMBER_COUNT = 5
@@ -50,6 +51,15 @@ def get_score(metric: str, scores: MemberScores) -> float | None:
     return select_score(metric, scores.accuracy, scores.balanced_accuracy, scores.metrics)
 
 
+# A table caches its columns by their getter, so each getter is created once.
+_create_field_getter: Callable[[str], Getter] = cache(attrgetter)
+
+
+@lru_cache
+def _create_score_getter(metric: str) -> Getter:
+    return _create_field_getter(metric) if metric == "accuracy" else partial(get_score, metric)
+
+
 def compute_score_interval(metric: str, scores: MemberScores) -> tuple[float, float] | None:
     """Return the 95% interval of `get_score`, a single point if the row count is unknown."""
     if (score := get_score(metric, scores)) is None:
@@ -59,6 +69,19 @@ def compute_score_interval(metric: str, scores: MemberScores) -> tuple[float, fl
         count = scores.get_metric_row_count(metric)
     row_count = count_effective_rows(metric, scores.sample_count or 0, count)
     return compute_confidence_interval(score, row_count) if row_count else (score, score)
+
+
+def _list_upper_bounds(
+    metrics: Sequence[str], compared: Sequence[MemberScores]
+) -> list[tuple[str, float]]:
+    """Return for each of `compared` the first of `metrics` that it has, and its interval's end."""
+    bounds = []
+    for scores in compared:
+        for metric in metrics:
+            if interval := compute_score_interval(metric, scores):
+                bounds.append((metric, interval[1]))
+                break
+    return bounds
 
 
 def _compute_metric_statistics(values: Sequence[float], has_sizes: bool) -> MetricStatistics:
@@ -98,6 +121,16 @@ class ScoreTable:
     """Whether both mappings are in order of descending row count."""
     is_unscored: bool = False
     """Whether that version has evaluations, and each one failed or has zero rows."""
+    _columns: dict[tuple[Getter, bool], list[float | None]] = field(
+        default_factory=dict, init=False, compare=False, repr=False
+    )
+
+    def _get_column(self, get_value: Getter, *, includes_absent: bool) -> list[float | None]:
+        """Return the values of `rows`, or else of `evaluations`."""
+        if (key := (get_value, includes_absent)) not in self._columns:
+            entries = self.rows if includes_absent else self.evaluations
+            self._columns[key] = list(map(get_value, entries.values()))
+        return self._columns[key]
 
     def choose_metric(self, metrics: Iterable[str]) -> str:
         """Return the first of `metrics` that most members report, or else the accuracy."""
@@ -105,7 +138,9 @@ class ScoreTable:
 
     def _is_reported(self, metric: str) -> bool:
         """Last known scores count, so members that omit `metric` must outnumber the outliers."""
-        get_value = partial(get_score, metric)
+        get_value = _create_score_getter(metric)
+        if not self.list_values(get_value, includes_absent=True):
+            return False
 
         def count_members(group: Collection[MemberScores]) -> tuple[int, int]:
             """Count the members with the score, and those whose rows of one class have none."""
@@ -123,22 +158,25 @@ class ScoreTable:
         return omitting_count <= tolerated_count and not self._have_all_stopped(get_value)
 
     def list_values(self, get_value: Getter, *, includes_absent: bool) -> list[float]:
-        values = map(
-            get_value, self.rows.values() if includes_absent else self.evaluations.values()
-        )
+        values = self._get_column(get_value, includes_absent=includes_absent)
         return [value for value in values if value is not None]
 
     def _list_scores(self, get_value: Getter) -> list[float]:
         """Return the values of `all_members`, in which a failed evaluation scores 0."""
         if not self.list_values(get_value, includes_absent=True):
             return []
-        values = (get_value(r) if r.failed_version is None else 0.0 for r in self.rows.values())
+        pairs = zip(
+            self.rows.values(), self._get_column(get_value, includes_absent=True), strict=True
+        )
+        values = [value if row.failed_version is None else 0.0 for row, value in pairs]
         return [value for value in values if value is not None]
 
     def _have_all_stopped(self, get_value: Getter) -> bool:
         """Return whether every member that had this score has stopped sending it."""
-        latest: dict[str, MemberScores] = {**self.rows, **self.evaluations}
-        return all(get_value(scores) is None for scores in latest.values())
+        if self.list_values(get_value, includes_absent=False):
+            return False
+        pairs = zip(self.rows, self._get_column(get_value, includes_absent=True), strict=True)
+        return all(value is None or key in self.evaluations for key, value in pairs)
 
     def _summarize_groups(self, get_value: Getter, values: Sequence[float]) -> Metric | None:
         if self._have_all_stopped(get_value):
@@ -171,16 +209,16 @@ class ScoreTable:
         }
 
     def summarize_scores(self) -> dict[ScoreName, Score]:
-        scores = {name: self.summarize_score(attrgetter(name)) for name in SCORE_NAMES}
+        scores = {name: self.summarize_score(_create_field_getter(name)) for name in SCORE_NAMES}
         return {name: score for name, score in scores.items() if score}
 
-    def _get_headline_value(self, scores: MemberScores) -> float | None:
-        return get_score(self.metric, scores)
+    def _create_headline_getter(self) -> Getter:
+        return _create_score_getter(self.metric)
 
     def summarize_headline(self) -> Headline | None:
-        if (score := self.summarize_score(self._get_headline_value)) is None:
+        if (score := self.summarize_score(get_value := self._create_headline_getter())) is None:
             return None
-        fairness = summarize_accuracies(self._list_scores(self._get_headline_value))
+        fairness = summarize_accuracies(self._list_scores(get_value))
         headline: Headline = {
             "metric": self.metric,
             "all_members": score["all_members"],
@@ -196,12 +234,13 @@ class ScoreTable:
 
     def _list_last_known_versions(self) -> list[int]:
         """Return the version of each headline score that was not measured on this version."""
-        get_value = self._get_headline_value
-        measured_ids = {k for k, entry in self.evaluations.items() if get_value(entry) is not None}
+        get_column = partial(self._get_column, self._create_headline_getter())
+        measured = dict(zip(self.evaluations, get_column(includes_absent=False), strict=True))
+        pairs = zip(self.rows.items(), get_column(includes_absent=True), strict=True)
         return [
             row.get_score_version(self.metric)
-            for key, row in self.rows.items()
-            if key not in measured_ids and row.failed_version is None and get_value(row) is not None
+            for (key, row), value in pairs
+            if measured.get(key) is None and row.failed_version is None and value is not None
         ]
 
     def _list_fairness_metrics(self) -> list[str]:
@@ -210,8 +249,8 @@ class ScoreTable:
 
     def compute_statistics(self) -> Statistics:
         def list_measured(metric: str) -> list[float]:
-            get_value = attrgetter("loss") if metric == "loss" else partial(get_score, metric)
-            return self.list_values(get_value, includes_absent=False)
+            create_getter = _create_field_getter if metric == "loss" else _create_score_getter
+            return self.list_values(create_getter(metric), includes_absent=False)
 
         metric = next(filter(list_measured, self._list_fairness_metrics()), None)
         fairness = summarize_accuracies(list_measured(metric)) if metric else None
@@ -223,7 +262,7 @@ class ScoreTable:
             "headline": self.summarize_headline(),
             "scores": self.summarize_scores(),
             "metrics": self.summarize_named_metrics(),
-            "loss_summary": self.summarize_metric(attrgetter("loss")),
+            "loss_summary": self.summarize_metric(_create_field_getter("loss")),
             "fairness_metric": metric,
             "fairness_score": fairness.fairness_score if fairness else default_score,
             "fairness_angle": fairness.fairness_angle if fairness else None,
@@ -235,32 +274,26 @@ class ScoreTable:
         return {
             metric: statistics.fmean(values)
             for metric in list_preferred_metrics(self.metric)
-            if (values := self._list_scores(partial(get_score, metric)))
+            if (values := self._list_scores(_create_score_getter(metric)))
         }
 
-    def list_behind_members(self, reference: "ScoreTable") -> list[str]:
+    def list_behind_members(
+        self, reference: "ScoreTable", members: MemberCache | None = None
+    ) -> list[str]:
         """Return the members that fail, or whose whole interval is below the mean of `reference`.
 
         A member without the headline's metric is compared in the first substitute that it has.
         """
-        if reference.summarize_headline() is None:
+        if reference._have_all_stopped(reference._create_headline_getter()):
             return []
-        means = reference.compute_means()
-
-        def is_below_mean(scores: MemberScores) -> bool:
-            for metric, mean in means.items():
-                if interval := compute_score_interval(metric, scores):
-                    return interval[1] < mean
-            return False
-
-        return sorted(
-            member_id
-            for member_id, row in self.rows.items()
-            if row.failed_version is not None
-            or any(
-                map(is_below_mean, reference._select_compared(row, self.evaluations.get(member_id)))
-            )
-        )
+        means, get_result = reference.compute_means(), (members or MemberCache()).get_result
+        metrics, behind_ids = tuple(means), []
+        for member_id, row in self.rows.items():
+            compared = reference._select_compared(row, self.evaluations.get(member_id))
+            bounds = get_result((member_id, metrics), _list_upper_bounds, metrics, compared)
+            if row.failed_version is not None or any(bound < means[m] for m, bound in bounds):
+                behind_ids.append(member_id)
+        return sorted(behind_ids)
 
     def _select_compared(
         self, row: LastKnownScores, evaluation: MemberScores | None
@@ -269,27 +302,30 @@ class ScoreTable:
         return [row, evaluation] if evaluation else [row]
 
 
+def _get_earlier_score(scores: MemberScores) -> float | None:
+    return scores.balanced_accuracy if has_confusion_matrix(scores) else scores.accuracy
+
+
 class _EarlierFormatTable(ScoreTable):
     """Keeps the reports that were committed without a primary metric unchanged (P3).
 
     Their headline is the balanced accuracy, or the accuracy of a member without a confusion matrix.
     """
 
-    def _get_headline_value(self, scores: MemberScores) -> float | None:
-        is_balanced = self.metric != "accuracy" and has_confusion_matrix(scores)
-        return scores.balanced_accuracy if is_balanced else scores.accuracy
+    def _create_headline_getter(self) -> Getter:
+        return _create_field_getter("accuracy") if self.metric == "accuracy" else _get_earlier_score
 
     def _list_fairness_metrics(self) -> list[str]:
         return ["accuracy"]
 
     def compute_means(self) -> dict[str, float]:
-        mean = statistics.fmean(self._list_scores(self._get_headline_value))
+        mean = statistics.fmean(self._list_scores(self._create_headline_getter()))
         return dict.fromkeys((self.metric, "accuracy"), mean)
 
     def _select_compared(
         self, row: LastKnownScores, evaluation: MemberScores | None
     ) -> list[MemberScores]:
-        return [] if self._get_headline_value(row) is None else [row._replace(metrics=None)]
+        return [] if self._create_headline_getter()(row) is None else [row._replace(metrics=None)]
 
 
 def _sort_by_size(rows: Mapping[str, _Row]) -> dict[str, _Row]:
@@ -302,6 +338,7 @@ def build_score_table(
     is_merged: bool = True,
     *,
     primary_metric: str | None,
+    members: MemberCache | None = None,
 ) -> ScoreTable:
     """Merge `evaluations` and `last_known`. The table is empty if no evaluation has scores.
 
@@ -315,9 +352,11 @@ def build_score_table(
         last_known = {key: scores for key, scores in last_known.items() if key not in current}
         evaluations = current.values()
     rows = {member_id: scores for member_id, scores in last_known.items() if scores}
+    get_result = (members or MemberCache()).get_result
     for entry in evaluations:
         if entry.sample_count:
-            rows[entry.member_id] = complete_evaluation(rows.get(entry.member_id), entry)
+            key = entry.member_id
+            rows[key] = get_result(key, complete_evaluation, rows.get(key), entry)
     rows, current = _sort_by_size(rows), _sort_by_size(current)
     if primary_metric is None:
         measured = {key: entry for key, entry in current.items() if entry.accuracy is not None}

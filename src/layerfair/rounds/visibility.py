@@ -8,6 +8,7 @@ A report is built from a list of permitted fields. A new field of `Report` there
 check until it is handled here, and is never disclosed by default.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterable, Mapping
 from typing import Any, cast
 
@@ -22,6 +23,7 @@ from layerfair.protocol.report import (
     flatten_statistics,
 )
 from layerfair.protocol.report_columns import get_member_score
+from layerfair.rounds.member_cache import MemberCache
 from layerfair.rounds.records import LastKnownScores
 from layerfair.rounds.score_table import MemberScores, ScoreTable, get_score
 
@@ -52,44 +54,55 @@ def choose_published_metric(table: ScoreTable, primary_metric: str | None) -> st
     )
 
 
-def publish_scores(table: ScoreTable, metric: str) -> ScoreTable:
-    """Return a table with only the rounded accuracies and scores in `metric`, and the failures."""
-
-    def publish_row(scores: MemberScores) -> LastKnownScores:
-        values = {name: get_score(name, scores) for name in ("accuracy", metric)}
-        rounded = {name: round_fraction(v) for name, v in values.items() if v is not None}
-        return LastKnownScores(
-            version=scores.version,
-            accuracy=rounded.pop("accuracy", None),
-            balanced_accuracy=rounded.pop("balanced_accuracy", None),
-            metrics=rounded,
-            failed_version=scores.failed_version,
-            score_versions=scores.score_versions if isinstance(scores, LastKnownScores) else None,
-        )
-
-    return ScoreTable(
-        {key: publish_row(row) for key, row in table.rows.items()},
-        {key: publish_row(entry) for key, entry in table.evaluations.items()},
-        metric,
-        has_sizes=False,
-        is_unscored=table.is_unscored,
+def _publish_row(metric: str, scores: MemberScores) -> LastKnownScores:
+    values = {name: get_score(name, scores) for name in ("accuracy", metric)}
+    rounded = {name: round_fraction(v) for name, v in values.items() if v is not None}
+    return LastKnownScores(
+        version=scores.version,
+        accuracy=rounded.pop("accuracy", None),
+        balanced_accuracy=rounded.pop("balanced_accuracy", None),
+        metrics=rounded,
+        failed_version=scores.failed_version,
+        score_versions=scores.score_versions if isinstance(scores, LastKnownScores) else None,
     )
 
 
-def list_other_scores(
-    members: Mapping[str, MemberResult], member_id: str | None, statistics: Statistics
-) -> OtherScores:
-    """Return the published scores of all but `member_id`. Sorting unlinks a member's two scores."""
+def publish_scores(table: ScoreTable, metric: str, members: MemberCache) -> ScoreTable:
+    """Return a table with only the rounded accuracies and scores in `metric`, and the failures."""
+    rows, evaluations = (
+        {
+            key: members.get_result((key, index), _publish_row, metric, scores)
+            for key, scores in group.items()
+        }
+        for index, group in enumerate((table.rows, table.evaluations))
+    )
+    return ScoreTable(rows, evaluations, metric, has_sizes=False, is_unscored=table.is_unscored)
 
-    def list_scores(metric: str) -> list[float]:
-        scores = (get_member_score(metric, members[key]) for key in members if key != member_id)
-        return sorted(round_fraction(score) for score in scores if score is not None)
 
-    headline = statistics["headline"]
-    return {
-        "other_accuracies": list_scores("accuracy"),
-        "other_scores": list_scores(headline["metric"]) if headline else [],
-    }
+class PublishedScores:
+    """The published scores of all members, which are rounded and sorted once for all readers."""
+
+    def __init__(self, members: Mapping[str, MemberResult]) -> None:
+        self._members = members
+        self._scores_by_metric: dict[str, list[float]] = {}
+
+    def list_other_scores(self, member_id: str | None, statistics: Statistics) -> OtherScores:
+        """Return those of all but `member_id`. Sorting unlinks a member's two scores."""
+        headline = statistics["headline"]
+        return {
+            "other_accuracies": self._list_scores("accuracy", member_id),
+            "other_scores": self._list_scores(headline["metric"], member_id) if headline else [],
+        }
+
+    def _list_scores(self, metric: str, omitted_id: str | None) -> list[float]:
+        if metric not in self._scores_by_metric:
+            scores = (get_member_score(metric, member) for member in self._members.values())
+            rounded = (round_fraction(score) for score in scores if score is not None)
+            self._scores_by_metric[metric] = sorted(rounded)
+        others, omitted = self._scores_by_metric[metric].copy(), self._members.get(omitted_id or "")
+        if omitted and (score := get_member_score(metric, omitted)) is not None:
+            del others[bisect_left(others, round_fraction(score))]
+        return others
 
 
 def anonymize_reason(outcome: str, reason: str) -> str:
@@ -112,15 +125,20 @@ def anonymize_summary(summary: Summary) -> Summary:
     }
 
 
-def anonymize_report(report: Report, member_id: str) -> Report:
-    """Keep the summary and the entries of `member_id`, and the others' published scores."""
+def anonymize_report(
+    report: Report, member_id: str, published: PublishedScores | None = None
+) -> Report:
+    """Keep the summary and the entries of `member_id`, and the others' published scores.
+
+    `published` is that of the report's members, which its readers can share.
+    """
 
     def keep_own_id(member_ids: Iterable[str]) -> list[str]:
         return [member_id] if member_id in member_ids else []
 
     members, evaluations = report["members"], report["evaluations"]
     summary = anonymize_summary(report)
-    others = list_other_scores(members, member_id, summary)
+    others = (published or PublishedScores(members)).list_other_scores(member_id, summary)
     if (metric := summary["fairness_metric"]) and member_id in members:
         # The reader can check the fairness score with its own exact score.
         own_score = get_member_score(metric, members[member_id])

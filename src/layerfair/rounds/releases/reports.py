@@ -13,14 +13,15 @@ from layerfair.protocol.releases import (
 )
 from layerfair.protocol.report import MemberResult, OtherScores
 from layerfair.rounds.last_known import LastKnown
+from layerfair.rounds.member_cache import MemberCache
 from layerfair.rounds.records import StoredEvaluation
 from layerfair.rounds.releases.records import Candidate, CandidateResults, Release, ReleaseResults
 from layerfair.rounds.reports import describe_member
 from layerfair.rounds.score_table import ScoreTable, build_score_table
 from layerfair.rounds.visibility import (
+    PublishedScores,
     anonymize_reason,
     choose_published_metric,
-    list_other_scores,
     publish_scores,
 )
 
@@ -33,7 +34,9 @@ class Reader:
     is_anonymous: bool = False
 
     def filter_ids(self, member_ids: Iterable[str]) -> list[str]:
-        return sorted(key for key in member_ids if key == self.member_id or not self.is_anonymous)
+        if not self.is_anonymous:
+            return sorted(member_ids)
+        return [self.member_id] if self.member_id and self.member_id in member_ids else []
 
     def get_reason(self, subject: Candidate | Release) -> str:
         """Return the reason for the decision on `subject`, as this reader may see it."""
@@ -54,14 +57,24 @@ class _Scores:
         last_known: LastKnown | None,
         primary_metric: str | None,
         candidate: "_Scores | None" = None,
+        cache: MemberCache | None = None,
     ) -> None:
         """The headline has the metric of `candidate`, with which these weights are compared."""
         self._digest, self._primary_metric = digest, primary_metric
         self._last_known = {key: scores for key, scores in (last_known or {}).items() if scores}
         entries = [entry for entry in evaluations if entry]
-        self._members = {entry.member_id: describe_member(entry, None) for entry in entries}
+        cache = cache or MemberCache()
+        self._members = {
+            e.member_id: cache.get_result(e.member_id, describe_member, e, None) for e in entries
+        }
+        self._published = PublishedScores(self._members)
+        self._failed_count = sum(entry["state"] == "failed" for entry in self._members.values())
         table = build_score_table(
-            entries, self._last_known, last_known is not None, primary_metric=primary_metric
+            entries,
+            self._last_known,
+            last_known is not None,
+            primary_metric=primary_metric,
+            members=cache,
         )
         published_metric = choose_published_metric(table, primary_metric)
         if primary_metric and candidate and candidate._metrics:
@@ -71,14 +84,14 @@ class _Scores:
             (table.metric, published_metric) if table.rows else None
         )
         self.table, self._statistics = table, table.compute_statistics()
-        self._anonymous_statistics = publish_scores(table, published_metric).compute_statistics()
+        published_table = publish_scores(table, published_metric, cache)
+        self._anonymous_statistics = published_table.compute_statistics()
 
     def summarize(self, reader: Reader) -> ScoreSummary:
-        members = self._members.values()
         return {
             "digest": self._digest,
-            "evaluation_count": len(members),
-            "failed_evaluation_count": sum(entry["state"] == "failed" for entry in members),
+            "evaluation_count": len(self._members),
+            "failed_evaluation_count": self._failed_count,
             "primary_metric": self._primary_metric,
             **(self._anonymous_statistics if reader.is_anonymous else self._statistics),
             "own_result": self._members.get(reader.member_id or ""),
@@ -90,7 +103,7 @@ class _Scores:
     def list_results(self, reader: Reader, missing_ids: Sequence[str]) -> MemberResults:
         others: OtherScores = {"other_accuracies": [], "other_scores": []}
         if reader.is_anonymous:
-            others = list_other_scores(self._members, reader.member_id, self._anonymous_statistics)
+            others = self._published.list_other_scores(reader.member_id, self._anonymous_statistics)
         return {
             "visibility": "anonymous" if reader.is_anonymous else "named",
             "members": self.describe_members(reader),
@@ -106,7 +119,7 @@ class _Scores:
 class ReleaseReporter:
     """Computes a release's statistics once for all readers."""
 
-    def __init__(self, results: ReleaseResults) -> None:
+    def __init__(self, results: ReleaseResults, cache: MemberCache | None = None) -> None:
         release = results.release
         self._release, self._missing_ids = release, results.missing_member_ids
         self._scores = _Scores(
@@ -114,6 +127,7 @@ class ReleaseReporter:
             results.evaluations,
             results.last_known,
             results.primary_metric,
+            cache=cache,
         )
 
     @property

@@ -1,7 +1,7 @@
 """The releases' part of the status and of the metrics."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from prometheus_client.core import GaugeMetricFamily
 
@@ -11,7 +11,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.records import find_record
 from layerfair.rounds.releases.evaluations import find_notice, list_notice_keys
 from layerfair.rounds.releases.records import Candidate, Release, ReleaseEvaluation, get_releases
-from layerfair.rounds.releases.reports import Reader
+from layerfair.rounds.releases.reports import CandidateReporter, Reader, ReleaseReporter
 from layerfair.rounds.releases.transitions import can_open_candidate, get_schedule
 from layerfair.rounds.reports import describe_member
 from layerfair.rounds.schedule import RoundState
@@ -56,10 +56,10 @@ def _describe_candidate(candidate: Candidate, reader: Reader) -> CandidateStatus
     )
 
 
-async def _describe_release(
-    context: ModelContext, snapshot: Snapshot, release: Release, reader: Reader
+def _describe_release(
+    reporter: ReleaseReporter, snapshot: Snapshot, release: Release, reader: Reader
 ) -> CurrentRelease:
-    summary = (await context.releases.get_reporter("releases", release.number)).summarize(reader)
+    summary = reporter.summarize(reader)
     own = find_record(snapshot, _get_own_key(reader.member_id), ReleaseEvaluation)
     return CurrentRelease(
         number=release.number,
@@ -77,10 +77,20 @@ async def _describe_release(
     )
 
 
-async def read_release_status(
-    context: ModelContext, state: RoundState, snapshot: Snapshot, member_id: str | None
+async def read_release_statuses(
+    context: ModelContext, state: RoundState, snapshot: Snapshot, member_ids: Collection[str | None]
+) -> dict[str | None, ReleaseStatus]:
+    """Describe the releases in a snapshot of `list_release_ranges`, for each of `member_ids`."""
+    reporter = None
+    if member_ids and (current := get_releases(snapshot).current):
+        reporter = await context.releases.get_reporter("releases", current.number)
+    assert not isinstance(reporter, CandidateReporter)  # For the type checker.
+    return {key: _build_release_status(reporter, state, snapshot, key) for key in member_ids}
+
+
+def _build_release_status(
+    reporter: ReleaseReporter | None, state: RoundState, snapshot: Snapshot, member_id: str | None
 ) -> ReleaseStatus:
-    """Describe the releases in a snapshot of `list_release_ranges`."""
     releases, settings = get_releases(snapshot), state.settings
     reader = Reader(member_id, member_id is not None and settings.report_visibility != "named")
     current, recommended = releases.current, releases.find_recommended_candidate(state.published)
@@ -88,7 +98,9 @@ async def read_release_status(
     version, interval = state.published.version, settings.release_interval
     is_due = state.base_release is not None and get_schedule(state).is_due(version, interval)
     return ReleaseStatus(
-        current=await _describe_release(context, snapshot, current, reader) if current else None,
+        current=_describe_release(reporter, snapshot, current, reader)
+        if current and reporter
+        else None,
         open_candidate=_describe_candidate(opened, reader) if opened else None,
         open_evaluation_count=snapshot.count(keys.CANDIDATE_EVALUATIONS),
         last_candidate=_describe_candidate(last, reader) if last else None,

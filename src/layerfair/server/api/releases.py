@@ -119,10 +119,9 @@ def _create_response(document: object) -> web.Response:
 @routes.get("/v1/candidates/{number}")
 async def get_report(request: web.Request) -> web.Response:
     number, reader = await _get_report_number(request), await _identify_reader(request)
+    lookup = get_model_context(request).releases
+    reporter = await lookup.get_reporter(_get_report_kind(request), number)
     async with get_served_model(request).reports.pace_build():
-        reporter = await get_model_context(request).releases.get_reporter(
-            _get_report_kind(request), number
-        )
         return _create_response(reporter.build_report(reader))
 
 

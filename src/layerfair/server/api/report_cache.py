@@ -1,6 +1,7 @@
 """Build and cache the reports of one model in an HTTP worker."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -9,7 +10,9 @@ from dataclasses import dataclass, field
 from pydantic_core import to_json
 
 from layerfair.protocol.report import Report
+from layerfair.rounds.member_cache import MemberCache
 from layerfair.rounds.reports import build_report
+from layerfair.rounds.visibility import PublishedScores, anonymize_report
 from layerfair.server.api.report_csv import format_csv
 from layerfair.server.model_context import ModelContext
 
@@ -23,13 +26,19 @@ def encode_report(report: Report, output_format: str) -> bytes:
     return format_csv(report, has_text_ids=output_format == "csv-text-ids").encode()
 
 
-@dataclass(frozen=True)
 class _CachedReport:
-    report: Report
-    _bodies: dict[str, bytes] = field(default_factory=dict)
+    def __init__(self, report: Report, evaluation_count: float) -> None:
+        self.report = report
+        self.evaluation_count = evaluation_count
+        """The evaluations that its round had when it was built. Infinite if that was final."""
+        self._published = PublishedScores(report["members"])
+        self._bodies: dict[str, bytes] = {}
 
-    def get_body(self, output_format: str) -> bytes:
-        """Return the whole report, which is encoded once per format."""
+    def get_body(self, output_format: str, restricted_member_id: str | None) -> bytes:
+        """Return a member's anonymous report, or the whole one, encoded once per format."""
+        if restricted_member_id is not None:
+            report = anonymize_report(self.report, restricted_member_id, self._published)
+            return encode_report(report, output_format)
         if output_format not in self._bodies:
             self._bodies[output_format] = encode_report(self.report, output_format)
         return self._bodies[output_format]
@@ -39,7 +48,8 @@ class _CachedReport:
 class ReportCache:
     """Holds the most recently built reports. A report changes only with its evaluation count."""
 
-    _reports: dict[tuple[object, ...], _CachedReport] = field(default_factory=dict)
+    _reports: dict[tuple[int, int | None], _CachedReport] = field(default_factory=dict)
+    _members: MemberCache = field(default_factory=MemberCache)
     _lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     _next_build_at: float = 0.0
 
@@ -50,7 +60,8 @@ class ReportCache:
         A build blocks the event loop, so back-to-back builds would starve the transfers.
         """
         async with asyncio.timeout(_BUILD_TIMEOUT_SECONDS), self._lock:
-            await asyncio.sleep(max(0.0, self._next_build_at - time.monotonic()))
+            if (pause_seconds := self._next_build_at - time.monotonic()) > 0:
+                await asyncio.sleep(pause_seconds)
             started_at = time.thread_time()
             try:
                 yield
@@ -60,21 +71,25 @@ class ReportCache:
     async def get_report(
         self, context: ModelContext, number: int, revision: int | None
     ) -> _CachedReport:
-        key = (number, revision, await context.lookup.count_evaluations(number))
-        if cached := self._reports.get(key):
+        """Return a report that has at least the evaluations that preceded this call."""
+        count = await context.lookup.count_evaluations(number)
+        key, min_count = (number, revision), math.inf if count is None else count
+
+        def find_report() -> _CachedReport | None:
+            cached = self._reports.get(key)
+            return cached if cached and cached.evaluation_count >= min_count else None
+
+        if cached := find_report():
             return cached
         async with self.pace_build():
-            # An earlier request in the queue may have built it.
-            cached = self._reports.get(key) or await _load_report(context, number, revision)
-            self._reports[key] = cached
+            if cached := find_report():  # An earlier request in the queue has built it.
+                return cached
+            schema = await context.read_schema(number)
+            tensor_names = {layer.name: layer.tensor_names for layer in schema.layers}
+            committed = await context.lookup.get_round(number)
+            report = build_report(committed, tensor_names, revision, self._members)
+            self._reports.pop(key, None)
+            self._reports[key] = _CachedReport(report, max(min_count, len(committed.evaluations)))
             if len(self._reports) > _CACHED_REPORT_COUNT:
                 del self._reports[next(iter(self._reports))]
-            return cached
-
-
-async def _load_report(context: ModelContext, number: int, revision: int | None) -> _CachedReport:
-    schema = await context.read_schema(number)
-    tensor_names = {layer.name: layer.tensor_names for layer in schema.layers}
-    return _CachedReport(
-        build_report(await context.lookup.get_round(number), tensor_names, revision)
-    )
+            return self._reports[key]

@@ -1,5 +1,7 @@
 """The routes for reports, as JSON and CSV."""
 
+import asyncio
+
 from aiohttp import web
 from pydantic_core import to_json
 
@@ -7,10 +9,9 @@ from layerfair.errors import RequestError
 from layerfair.protocol.report import ListedSummary
 from layerfair.rounds import keys
 from layerfair.rounds.records import get_settings
-from layerfair.rounds.visibility import anonymize_report, anonymize_summary
+from layerfair.rounds.visibility import anonymize_summary
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.parsing import get_query_integer, parse_integer
-from layerfair.server.api.report_cache import encode_report
 from layerfair.server.api.served_model import get_model_context, get_served_model
 
 MAX_SUMMARY_COUNT = 2000
@@ -41,11 +42,11 @@ async def get_report(request: web.Request) -> web.Response:
     else:
         number = parse_integer("round_number", text)
     revision = get_query_integer(request, "revision")
-    cached = await get_served_model(request).reports.get_report(context, number, revision)
-    if (member_id := await find_restricted_member_id(request)) is None:
-        body = cached.get_body(output_format)
-    else:
-        body = encode_report(anonymize_report(cached.report, member_id), output_format)
+    cached, member_id = await asyncio.gather(
+        get_served_model(request).reports.get_report(context, number, revision),
+        find_restricted_member_id(request),
+    )
+    body = cached.get_body(output_format, member_id)
     if output_format != "json":
         return web.Response(body=body, content_type="text/csv", charset="utf-8")
     return web.Response(body=body, content_type="application/json")

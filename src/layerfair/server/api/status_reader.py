@@ -23,7 +23,7 @@ from layerfair.server.api.release_status import (
     RELEASE_STATUS_KEYS,
     list_release_ranges,
     list_source_ranges,
-    read_release_status,
+    read_release_statuses,
     update_release_age,
 )
 from layerfair.server.api.status_document import STATUS_RANGES, build_status
@@ -118,10 +118,10 @@ class StatusReader:
             if uncached == callers:
                 break
             uncached = callers
-        for caller in uncached:
-            member_id = caller.member_id
-            if is_credential_valid(snapshot, caller.credential_key, member_id):
-                releases[caller] = await read_release_status(
-                    self.context, state, snapshot, member_id
-                )
+        valid = [
+            c for c in uncached if is_credential_valid(snapshot, c.credential_key, c.member_id)
+        ]
+        member_ids = {caller.member_id for caller in valid}
+        statuses = await read_release_statuses(self.context, state, snapshot, member_ids)
+        releases.update((caller, statuses[caller.member_id]) for caller in valid)
         return state, snapshot, releases
