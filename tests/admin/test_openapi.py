@@ -223,5 +223,9 @@ def test_responses_of_every_route_match_the_description(cluster):
         (admin.request("GET", f"/v1/admin/backups/b/objects/{object_id}"), "not_found"),
     ]
     assert [response.json["code"] for response, _ in refusals] == [code for _, code in refusals]
+    assert admin.request("PUT", "/v1/admin/models/second", model.content).status == 200
+    admin.send_json("PUT", "/v1/admin/models/second/members", {"member_ids": [member.member_id]})
+    admin.request("GET", "/v1/models")
+    admin.request("POST", "/v1/admin/models/second/retire")
     assert admin.request("PUT", "/v1/admin/model?request_id=d", model.content).status == 200
     assert covered_routes == ROUTES

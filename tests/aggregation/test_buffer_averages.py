@@ -12,7 +12,7 @@ from support.known_issues import check_promise, mark_known_issue
 from layerfair import FairAggregator, MemberUpdate
 from layerfair.aggregation import AggregatorState
 from layerfair.aggregation.records import HistoryState
-from layerfair.backup.renumbering import _shift_state
+from layerfair.backup.renumbering import shift_state
 from layerfair.tensors.gradients import Delta
 
 NAME = "n.running_mean"
@@ -133,7 +133,7 @@ def test_late_update_is_still_recognized_after_a_backup_is_renumbered():
     aggregator = create_aggregator()
     run_round(aggregator, range(3), 1)
     restored = FairAggregator(aggregator.weights, initial_version=101)
-    restored.state = replace(_shift_state(aggregator.state, 100), history=HistoryState())
+    restored.state = replace(shift_state(aggregator.state, 100), history=HistoryState())
     assert restored.aggregate([create_update(0, 1, base_version=100)]).weights[NAME][0] == 1
 
 

@@ -15,6 +15,7 @@ from support.raw_api import RawApi, connect_members, encode_delta, read_response
 from layerfair._support.serialization import decode_json
 from layerfair.config import PORT_NAMES
 from layerfair.protocol.kit import hash_credential
+from layerfair.protocol.models import remove_model_prefix
 from layerfair.protocol.uploads import build_resumption_headers
 from layerfair.rpc import PeerTable
 from layerfair.server.http_worker import SharedMemory, create_api_application
@@ -31,6 +32,7 @@ MEMBER_ROUTES = {
     "/v1/reports/{round_number}",
     "/v1/report-summaries",
     "/v1/reference",
+    "/v1/models",
     "/v1/release",
     "/v1/releases",
     "/v1/releases/{number}",
@@ -72,7 +74,7 @@ async def test_every_route_is_public_or_for_members_or_refuses_them(cluster):
         if name.startswith("public-"):
             assert not path.startswith(("/v1/admin", "/metrics", *MEMBER_ROUTES))
             continue
-        target = re.sub(r"{\w+}", "0", path)
+        target, path = re.sub(r"{\w+}", "0", path), remove_model_prefix(path)
         response = member.request(method, target, b"{}", {"Authorization": None})
         assert response.problem == (401, "unauthenticated"), path
         if path not in MEMBER_ROUTES:

@@ -14,6 +14,8 @@ _MIN_STALL_SECONDS = 30.0
 
 @dataclass
 class TaskFailures:
+    children: dict[str, "TaskFailures"] = field(default_factory=dict)
+    """Those of the named models."""
     _first_failure_times: dict[str, float] = field(default_factory=dict)
     _descriptions: dict[str, str] = field(default_factory=dict)
     _disk_calls: list[tuple[str, float]] = field(default_factory=list)
@@ -50,7 +52,12 @@ class TaskFailures:
     def list_descriptions(self) -> list[str]:
         """Members read these, so the errors' messages are only logged."""
         min_start_time = time.monotonic() - _MIN_STALL_SECONDS
-        return [*self._descriptions.values()] + [
+        nested = (
+            f"{description} for model {name}"
+            for name, child in self.children.items()
+            for description in child.list_descriptions()
+        )
+        return [*self._descriptions.values(), *nested] + [
             f"{name} has waited more than {_MIN_STALL_SECONDS:.0f} s for the disk"
             for name in sorted({name for name, start in self._disk_calls if start < min_start_time})
         ]
@@ -58,3 +65,5 @@ class TaskFailures:
     def clear_failures(self) -> None:
         self._first_failure_times.clear()
         self._descriptions.clear()
+        for child in self.children.values():
+            child.clear_failures()

@@ -36,6 +36,7 @@ from layerfair.cluster.provisioning import Deployment
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.kit import write_kit
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
 from layerfair.storage.layout import ObjectReference
@@ -158,12 +159,13 @@ class SnapshotSource:
             results = _map_objects(copy_unless_lost, select_objects(manifest), on_progress)
             if not (lost := set(filter(None, results))):
                 return CopiedSnapshot(manifest, [])
-        published = get_record(manifest.build_snapshot(), keys.PUBLISHED, Published)
-        for reference in lost:
-            if reference in (published.model.reference, published.checkpoint):
+        for name, snapshot in manifest.build_model_snapshots(includes_retired=False).items():
+            published = get_record(snapshot, keys.PUBLISHED, Published)
+            suffix = "" if name == DEFAULT_MODEL else f" of model {name!r}"
+            for reference in lost & {published.model.reference, published.checkpoint}:
                 raise LayerfairError(
-                    f"version {published.version} cannot be copied: object {reference.object_id} "
-                    "is lost or corrupt on more than a minority of servers"
+                    f"version {published.version}{suffix} cannot be copied: object "
+                    f"{reference.object_id} is lost or corrupt on more than a minority of servers"
                 )
         objects = tuple(reference for reference in manifest.objects if reference not in lost)
         return CopiedSnapshot(replace(manifest, objects=objects), sorted(r.object_id for r in lost))

@@ -1,4 +1,4 @@
-"""Upload the model that replaces a deployment's model."""
+"""Upload a model that is added, or that replaces another."""
 
 import json
 import tempfile
@@ -18,20 +18,31 @@ _BLOCK_BYTES = 1 << 20
 _STALL_TIMEOUT_SECONDS = 120.0
 
 
-def upload_model(session: AdminSession, path: Path, options: Mapping[str, object]) -> Any:
-    """Request the replacement, and return the response. `path` may be the index of shards."""
+def upload_model(
+    session: AdminSession,
+    path: Path | None,
+    options: Mapping[str, object],
+    route: str = "/v1/admin/model",
+) -> Any:
+    """Send the file, if any, and return the response. `path` may be the index of shards."""
+    with tempfile.TemporaryDirectory() as directory, session.start_action() as request_id:
+        path = _prepare_file(path, Path(directory, "model.safetensors"))
+        attempt = partial(_send_file, f"{route}?request_id={request_id}", path, options)
+        return session.transport.execute(f"PUT {route}", attempt, timeout=None)
+
+
+def _prepare_file(path: Path | None, temporary_path: Path) -> Path:
+    if path is None:
+        temporary_path.touch()
+        return temporary_path
     try:
         weights, metadata = map_checkpoint(path)
     except (OSError, ValueError) as error:
         raise InvalidModelError(f"cannot use model file {path}: {error}") from error
-    with tempfile.TemporaryDirectory() as directory:
-        if path.suffix == ".json" or get_schema_path(path).exists():
-            path = Path(directory, "model.safetensors")
-            write_model(weights, path, metadata)
-        with session.start_action() as request_id:
-            target = f"/v1/admin/model?request_id={request_id}"
-            attempt = partial(_send_file, target, path, options)
-            return session.transport.execute("PUT /v1/admin/model", attempt, timeout=None)
+    if path.suffix == ".json" or get_schema_path(path).exists():
+        write_model(weights, temporary_path, metadata)
+        return temporary_path
+    return path
 
 
 def _send_file(target: str, path: Path, options: Mapping[str, object], call: Call) -> Any:

@@ -224,8 +224,9 @@ class _Copier:
         sizes, query = [], {}
 
         def select_objects(manifest: Manifest) -> list[ObjectReference]:
-            if schemas := list_records(manifest.build_snapshot(), keys.SCHEMAS, ModelSchema):
-                query["round_bytes"] = str(get_round_bytes(schemas[-1]))
+            models = manifest.build_model_snapshots(includes_retired=False).values()
+            if all(schemas := [list_records(m, keys.SCHEMAS, ModelSchema) for m in models]):
+                query["round_bytes"] = str(sum(get_round_bytes(own[-1]) for own in schemas))
             loaded_ids = set(self.target.get("/move/progress")["object_ids"])
             return [r for r in manifest.objects if r.object_id not in loaded_ids]
 

@@ -21,6 +21,7 @@ from layerfair.cluster.provisioning import (
 from layerfair.config import ServerAddress
 from layerfair.protocol.kit import hash_credential, load_kit
 from layerfair.rounds.credentials import create_initial_credential
+from layerfair.rounds.models import find_highest_version
 from layerfair.rounds.releases.transitions import SKIPPED_VERSION_COUNT
 
 
@@ -55,7 +56,8 @@ def provision_rehearsal(
             access_list, members=members, credentials=(create_initial_credential(admin_hash),)
         )
         first_version = max(
-            manifest.published_version + SKIPPED_VERSION_COUNT, compute_min_first_version(snapshot)
+            find_highest_version(snapshot) + SKIPPED_VERSION_COUNT,
+            *map(compute_min_first_version, manifest.build_model_snapshots().values()),
         )
         write_renumbered_backup(staged, backup, first_version, access_list, {})
     return deployment

@@ -22,7 +22,9 @@ from layerfair.backup.version_scores import collect_version_scores
 from layerfair.cluster.provisioning import Deployment, link_file
 from layerfair.config import RoundSettings
 from layerfair.metadata import Snapshot, Transaction
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
+from layerfair.rounds.models import SHARED_PREFIXES, list_model_names, scope_key
 from layerfair.rounds.records import Checkpoint, Published, Update, find_record, get_record
 from layerfair.rounds.releases.records import get_releases
 from layerfair.storage.layout import ObjectReference
@@ -76,6 +78,24 @@ def _renumber_backup(backup: Backup, snapshot: Snapshot, first_version: int) -> 
     return renumber_rounds(snapshot, checkpoint, configured, first_version, time.time(), scores)
 
 
+def _renumber_models(backup: Backup, first_version: int, access_list: AccessList) -> Renumbering:
+    """Every active model continues at `first_version`. A retired one publishes nothing more."""
+    result = Renumbering({}, {})
+    active_names = list_model_names(backup.manifest.build_snapshot(), includes_retired=False)
+    for name, snapshot in backup.manifest.build_model_snapshots().items():
+        values = {entry.key: entry.value for entry in snapshot.list("")}
+        if name in active_names:
+            renumbering = _renumber_backup(backup, snapshot, first_version)
+            values = _apply_access_list(snapshot, renumbering.values, access_list)
+            result.new_objects.update(renumbering.new_objects)
+        result.values.update(
+            (scope_key(name, key), value)
+            for key, value in values.items()
+            if name == DEFAULT_MODEL or not key.startswith(SHARED_PREFIXES)
+        )
+    return result
+
+
 def write_renumbered_backup(
     staged: Deployment,
     backup: Backup,
@@ -86,11 +106,11 @@ def write_renumbered_backup(
     """A second call replaces the first one's result, and keeps its copies of `backup`'s objects."""
     directory = staged.load_server_configs()[0].directory / RESTORE_DIRECTORY_NAME
     manifest, snapshot = backup.manifest, backup.manifest.build_snapshot()
-    renumbering = _renumber_backup(backup, snapshot, first_version)
+    renumbering = _renumber_models(backup, first_version, access_list)
     details = {"version": manifest.published_version, "new_version": first_version}
     change, origin = Change(Transaction(), details), Origin(uuid.uuid4().hex, None)
     values = {
-        **_apply_access_list(snapshot, renumbering.values, access_list),
+        **renumbering.values,
         **add_audit_entry(snapshot, "backup.restore", change, origin).puts,
         **added_values,
     }

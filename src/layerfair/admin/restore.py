@@ -53,6 +53,7 @@ from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.metadata import Snapshot
 from layerfair.protocol.kit import is_same_certificate, load_kit, write_kit
 from layerfair.rounds import keys
+from layerfair.rounds.models import find_highest_version
 from layerfair.rounds.records import Published, get_record
 from layerfair.rounds.releases.transitions import SKIPPED_VERSION_COUNT
 from layerfair.tls.certificates import SERVER_VALIDITY_DAYS, load_authority
@@ -106,10 +107,10 @@ def create_bootstrap_file(servers: Sequence[ServerAddress]) -> BootstrapFile:
 
 def _choose_first_version(backup: Backup, snapshot: Snapshot, plan: RestorePlan) -> int:
     manifest, kit = backup.manifest, load_kit(plan.source.admin_kit)
-    if plan.last_version is not None and plan.last_version < manifest.published_version:
+    highest_version = find_highest_version(snapshot)
+    if plan.last_version is not None and plan.last_version < highest_version:
         raise ConfigurationError(
-            f"--last-version is {plan.last_version}, "
-            f"but the backup has version {manifest.published_version}"
+            f"--last-version is {plan.last_version}, but the backup has version {highest_version}"
         )
     certificate = load_authority(plan.source.authority_directory).certificate
     recorded_version = max(read_record(kit).highest_version, read_saved_list(kit).published_version)
@@ -122,10 +123,11 @@ def _choose_first_version(backup: Backup, snapshot: Snapshot, plan: RestorePlan)
         authority_start_time=certificate.not_valid_before_utc.timestamp(),
         backup_time=manifest.created_at,
         now=time.time(),
-        known_version=max(manifest.published_version, recorded_version),
+        known_version=max(highest_version, recorded_version),
         last_version=plan.last_version,
     )
-    return max(first_version, compute_min_first_version(snapshot))
+    models = manifest.build_model_snapshots().values()
+    return max(first_version, *map(compute_min_first_version, models))
 
 
 def _sign_order(order: SealOrder, source: Deployment) -> SealOrder:

@@ -10,6 +10,7 @@ from typing import Any
 from layerfair.client.errors import RequestTimeoutError
 from layerfair.client.transport import Transport
 from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.protocol.models import DEFAULT_MODEL
 
 
 @dataclass(frozen=True)
@@ -50,10 +51,13 @@ def describe_outage(error: RequestTimeoutError) -> str:
 
 @contextmanager
 def open_session(
-    kit_directory: Path, timeout: float, is_member_allowed: bool = False
+    kit_directory: Path,
+    timeout: float,
+    is_member_allowed: bool = False,
+    model_name: str = DEFAULT_MODEL,
 ) -> Iterator[AdminSession]:
     """A request fails after `timeout` seconds of failed attempts without progress."""
-    with Transport(kit_directory, retry_timeout=timeout) as transport:
+    with Transport(kit_directory, retry_timeout=timeout, model_name=model_name) as transport:
         if transport.kit.member_id is None:
             # Imported here because a member's commands run without pydantic's extension module.
             from layerfair.admin.kit_record import repair_links

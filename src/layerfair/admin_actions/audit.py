@@ -11,10 +11,13 @@ from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
 from layerfair.protocol.credentials import redact_credentials
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.problems import ErrorCode
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.members import create_authentication_error
+from layerfair.rounds.model_store import get_model_name
+from layerfair.rounds.models import read_all_models
 from layerfair.rounds.records import find_record, get_record, get_revisions
 
 _PAGE_DIGITS = 2
@@ -68,6 +71,8 @@ class Action:
     plan: Callable[[Snapshot], Change | None]
     has_fixed_request_id: bool = False
     """Later commands repeat the ID, so an attempt that changes nothing must not consume it."""
+    model_ranges: Sequence[Range | str] = ()
+    """The snapshot also has these ranges of every model. See `rounds.models.select_model`."""
 
 
 def get_entry_count(snapshot: Snapshot) -> int:
@@ -102,19 +107,32 @@ def add_audit_entry(snapshot: Snapshot, name: str, change: Change, origin: Origi
     )
 
 
+def _add_model_name(action: Action, model_name: str) -> Action:
+    def plan_change(snapshot: Snapshot) -> Change | None:
+        change = action.plan(snapshot)
+        return change and replace(change, details={"model": model_name, **change.details})
+
+    return replace(action, arguments=[model_name, action.arguments], plan=plan_change)
+
+
 async def apply_action(metadata: MetadataStore, action: Action, origin: Origin) -> None:
     """Plan and commit `action`, with its audit entry.
 
     A retry has the outcome of the first attempt and changes nothing, whatever later actions have
     done. That includes a first attempt that was refused or had nothing to change.
     """
+    if (model_name := get_model_name(metadata)) != DEFAULT_MODEL:
+        action = _add_model_name(action, model_name)
     request_key = keys.build_key(keys.AUDIT_REQUESTS, origin.request_id)
     request_text = json.dumps([action.name, action.arguments], sort_keys=True)
     digest = hashlib.sha256(request_text.encode()).hexdigest()
     credential_keys = [origin.credential.key] if origin.credential else []
     while True:
-        snapshot = await metadata.read(
-            keys.AUDIT_COUNT, request_key, *credential_keys, *action.ranges
+        ranges = (keys.AUDIT_COUNT, request_key, *credential_keys, *action.ranges)
+        snapshot = await (
+            read_all_models(metadata, ranges, action.model_ranges)
+            if action.model_ranges
+            else metadata.read(*ranges)
         )
         outcome = find_record(snapshot, request_key, _RequestOutcome)
         if outcome and outcome.request_digest == digest:

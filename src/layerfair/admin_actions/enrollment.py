@@ -1,8 +1,9 @@
 """The administrator's actions on members. Servers receive only the hashes of credentials."""
 
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
+from functools import reduce
 
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
@@ -13,6 +14,7 @@ from layerfair.protocol.kit import MAX_MEMBER_COUNT
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import encode_retired_hashes
 from layerfair.rounds.members import list_member_records
+from layerfair.rounds.models import list_model_names, scope_transaction, select_model
 from layerfair.rounds.records import (
     Identity,
     Member,
@@ -30,6 +32,7 @@ _RANGES = (
     keys.build_range(keys.CREDENTIALS, keys_only=True),
     RETIRED_RANGE,
 )
+REMOVAL_RANGES = (keys.OPEN_ROUND, keys.REVOCATIONS, keys.build_range(keys.ADMISSIONS))
 
 
 def _find_member(snapshot: Snapshot, member_id: str) -> Member | None:
@@ -109,35 +112,44 @@ def revoke_member(member_id: str) -> Action:
         if member.revoked_at is not None:
             return None
         revoked = replace(member, revoked_at=time.time())
-        revoked_ids = find_record(snapshot, keys.REVOCATIONS, list[str]) or []
-        puts = {
-            keys.build_key(keys.MEMBERS, member_id): encode_json(revoked),
-            keys.REVOCATIONS: encode_json(sorted({*revoked_ids, member_id})),
-            **encode_retired_hashes(member.credential_hash),
-        }
-        # Only the open round and the one before it can be unpublished.
-        number = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number
-        admission_keys = [
-            keys.build_key(keys.ADMISSIONS, n, member_id) for n in (number - 1, number)
-        ]
-        for key in admission_keys:
-            if update := find_record(snapshot, key, Update):
-                update_key = keys.build_key(keys.UPDATES, member_id, update.update_id)
-                puts[key] = puts[update_key] = encode_json(replace(update, is_revoked=True))
         transaction = Transaction(
-            get_revisions(snapshot, keys.OPEN_ROUND, keys.REVOCATIONS, *admission_keys),
-            puts,
-            deletes=[
-                keys.build_key(keys.REFUSALS, member_id),
-                keys.build_key(keys.CREDENTIALS, member.credential_hash),
-            ],
-            # A stand-in update may follow from the member's reference without naming the member.
-            delete_prefixes=[keys.STAND_IN_RESULTS],
-        ).merge(revoke_reference(member_id))
+            puts={
+                keys.build_key(keys.MEMBERS, member_id): encode_json(revoked),
+                **encode_retired_hashes(member.credential_hash),
+            },
+            deletes=[keys.build_key(keys.CREDENTIALS, member.credential_hash)],
+        )
+        for name in list_model_names(snapshot, includes_retired=False):
+            removal = remove_from_rounds(select_model(snapshot, name), [member_id])
+            transaction = transaction.merge(scope_transaction(name, removal))
         return Change(transaction, {"member_ids": [member_id]})
 
-    ranges = (*_RANGES, keys.OPEN_ROUND, keys.REVOCATIONS, keys.build_range(keys.ADMISSIONS))
-    return Action("member.revoke", member_id, ranges, plan_change)
+    return Action("member.revoke", member_id, _RANGES, plan_change, model_ranges=REMOVAL_RANGES)
+
+
+def remove_from_rounds(snapshot: Snapshot, member_ids: Sequence[str]) -> Transaction:
+    """Reject the members' pending updates to one model, and drop their history and references."""
+    revoked_ids = find_record(snapshot, keys.REVOCATIONS, list[str]) or []
+    puts = {keys.REVOCATIONS: encode_json(sorted({*revoked_ids, *member_ids}))}
+    # Only the open round and the one before it can be unpublished.
+    number = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number
+    admission_keys = [
+        keys.build_key(keys.ADMISSIONS, n, member_id)
+        for member_id in member_ids
+        for n in (number - 1, number)
+    ]
+    for key in admission_keys:
+        if update := find_record(snapshot, key, Update):
+            update_key = keys.build_key(keys.UPDATES, update.member_id, update.update_id)
+            puts[key] = puts[update_key] = encode_json(replace(update, is_revoked=True))
+    transaction = Transaction(
+        get_revisions(snapshot, keys.OPEN_ROUND, keys.REVOCATIONS, *admission_keys),
+        puts,
+        deletes=[keys.build_key(keys.REFUSALS, member_id) for member_id in member_ids],
+        # A stand-in update may follow from the member's reference without naming the member.
+        delete_prefixes=[keys.STAND_IN_RESULTS],
+    )
+    return reduce(Transaction.merge, map(revoke_reference, member_ids), transaction)
 
 
 def confirm_members() -> Action:

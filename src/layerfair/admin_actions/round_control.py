@@ -6,7 +6,7 @@ from typing import Any
 
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
-from layerfair.config import parse_settings
+from layerfair.config import RoundSettings, parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
@@ -33,8 +33,7 @@ from layerfair.rounds.releases.transitions import (
 )
 
 
-def change_settings(patch: dict[str, Any]) -> Action:
-    """Merge `patch` into the overrides. None drops one, so the configured value applies."""
+def _check_names(patch: dict[str, Any]) -> None:
     if unknown := patch.keys() - LiveSettings.model_fields.keys():
         raise RequestError(
             "invalid_request",
@@ -42,13 +41,24 @@ def change_settings(patch: dict[str, Any]) -> Action:
             f"expected one of {', '.join(LiveSettings.model_fields)}",
         )
 
+
+def parse_overrides(configured: RoundSettings, values: dict[str, Any]) -> dict[str, Any]:
+    """Validate `values`, and omit those that are None."""
+    _check_names(values)
+    values = {name: value for name, value in values.items() if value is not None}
+    settings = parse_settings(LiveSettings, configured.model_dump() | values, "invalid setting")
+    return settings.model_dump(include=set(values))
+
+
+def change_settings(patch: dict[str, Any]) -> Action:
+    """Merge `patch` into the overrides. None drops one, so the configured value applies."""
+    _check_names(patch)
+
     def plan_change(snapshot: Snapshot) -> Change | None:
         configured, previous = get_configured_settings(snapshot), get_overrides(snapshot)
-        values = {name: value for name, value in (previous | patch).items() if value is not None}
-        settings = parse_settings(LiveSettings, configured.model_dump() | values, "invalid setting")
-        overrides = settings.model_dump(include=set(values))
-        if overrides == previous:
+        if (overrides := parse_overrides(configured, previous | patch)) == previous:
             return None
+        settings = LiveSettings(**configured.model_dump() | overrides)
         details = {
             "before": get_settings(snapshot).model_dump(include=set(patch)),
             "after": settings.model_dump(include=set(patch)),

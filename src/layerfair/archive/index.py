@@ -23,6 +23,7 @@ from layerfair.archive import index_tables as tables
 from layerfair.archive.frames import decode_outcomes, list_update_ids, split_frames
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import RECHECK_SECONDS, MetadataStore
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.report import OwnResults, Summary
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import UpdateOutcome
@@ -63,6 +64,10 @@ class IndexUnavailableError(UnavailableError):
 
 class DamagedIndexError(IndexUnavailableError):
     """The index is being rebuilt."""
+
+
+def get_index_directory(data_directory: Path, model_name: str) -> Path:
+    return data_directory if model_name == DEFAULT_MODEL else data_directory / f"index-{model_name}"
 
 
 def prepare_index(data_directory: Path) -> None:

@@ -17,8 +17,10 @@ from layerfair.archive.index import ArchiveIndex, IndexUnavailableError
 from layerfair.archive.recent_rounds import RecentRounds
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Snapshot
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.report import OwnResults, Summary
 from layerfair.rounds import keys
+from layerfair.rounds.model_store import get_model_name
 from layerfair.rounds.receipts import UpdateOutcome, derive_outcome
 from layerfair.rounds.records import (
     Archive,
@@ -69,6 +71,7 @@ class OutcomeQuery:
     update_id: str
     watermark: int
     """Only an index that has reached this round may answer (P1)."""
+    model_name: str = DEFAULT_MODEL
 
 
 @dataclass
@@ -97,7 +100,8 @@ class RoundLookup:
             if update and update.round_number > get_archive(snapshot).watermark:
                 rejections = find_record(snapshot, rejection_key, dict[str, str]) or {}
                 return derive_outcome(update, get_record(snapshot, keys.COMMITTED, int), rejections)
-        query = OutcomeQuery(member_id, update_id, get_archive(snapshot).watermark)
+        watermark = get_archive(snapshot).watermark
+        query = OutcomeQuery(member_id, update_id, watermark, get_model_name(self.metadata))
         if not query.watermark:
             return None
         find_outcome = partial(self.index.find_outcome, member_id, update_id, query.watermark)

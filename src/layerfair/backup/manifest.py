@@ -13,6 +13,7 @@ from layerfair._support.serialization import decode_stored_json, encode_json
 from layerfair.config import RoundSettings, ServerAddress
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import Entry, Range, Snapshot
+from layerfair.rounds.models import list_model_names, select_model
 from layerfair.rounds.records import apply_overrides
 from layerfair.rounds.upgrade import pin_older_versions, upgrade_entry
 from layerfair.storage.layout import ObjectReference
@@ -42,6 +43,12 @@ class Manifest:
     def build_snapshot(self) -> Snapshot:
         entries = [Entry(key, value.encode(), revision) for key, value, revision in self.entries]
         return Snapshot(0, {Range("", is_prefix=True): entries})
+
+    def build_model_snapshots(self, includes_retired: bool = True) -> dict[str, Snapshot]:
+        """Return each model's view of the snapshot, by name."""
+        snapshot = self.build_snapshot()
+        names = list_model_names(snapshot, includes_retired)
+        return {name: select_model(snapshot, name) for name in names}
 
 
 def encode_manifest(manifest: Manifest) -> bytes:

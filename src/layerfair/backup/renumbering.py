@@ -77,7 +77,7 @@ def renumber_rounds(
         snapshot, range(archive.watermark + 1, committed_version + 1)
     )
     segment = ArchiveSegment(first_version - 1, create_reference("archive", len(frames)))
-    encoded = encode_json(replace(checkpoint, state=_shift_state(checkpoint.state, offset)))
+    encoded = encode_json(replace(checkpoint, state=shift_state(checkpoint.state, offset)))
     checkpoint_reference = create_reference("checkpoint", len(encoded))
     restored = replace(
         published,
@@ -175,7 +175,7 @@ def _shift_fields(prefix: str, value: bytes, version: int, offset: int) -> bytes
     return json.dumps(record).encode()
 
 
-def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
+def shift_state(state: AggregatorState, offset: int) -> AggregatorState:
     """Add `offset` to every version number in `state`.
 
     An earlier last good version stays retained under its own number. Discarded ranges are

@@ -24,6 +24,7 @@ from layerfair.coordinator.bootstrap import wait_for_peers
 from layerfair.errors import ConfigurationError, RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.models import split_stored_key
 from layerfair.storage.catalog import OBJECT_PREFIX, encode_object_records, list_objects
 from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.network import ShardNetwork
@@ -149,7 +150,7 @@ def create_other_snapshot_error() -> RequestError:
 
 def _is_final_entry(key: str) -> bool:
     """Return whether requests or the coordinator's tasks start once `key` exists."""
-    return key == keys.PUBLISHED or key.startswith(keys.CREDENTIALS)
+    return key == keys.PUBLISHED or key.startswith((keys.CREDENTIALS, keys.MODELS))
 
 
 def _iterate_batches(manifest: Manifest) -> Iterator[dict[str, bytes]]:
@@ -157,7 +158,7 @@ def _iterate_batches(manifest: Manifest) -> Iterator[dict[str, bytes]]:
     entries_by_rank: dict[int, dict[str, str]] = defaultdict(dict)
     revisions_by_version: dict[str, set[int]] = defaultdict(set)
     for key, value, revision in sorted(manifest.entries, key=lambda entry: entry[2]):
-        if key.startswith(keys.EVALUATIONS):
+        if split_stored_key(key)[1].startswith(keys.EVALUATIONS):
             (revisions := revisions_by_version[key.rpartition("/")[0]]).add(revision)
             entries_by_rank[len(revisions)][key] = value
         elif not _is_final_entry(key):

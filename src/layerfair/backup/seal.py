@@ -9,7 +9,7 @@ import asyncio
 import sqlite3
 from dataclasses import replace
 
-from layerfair.backup.snapshot import EXCLUDED_PREFIXES
+from layerfair.backup.snapshot import is_excluded
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.moves import Move
@@ -40,7 +40,7 @@ def _find_fence_key(transaction: Transaction) -> str | None:
         return keys.FINAL_SEAL
     # Refusing an intent fails an upload before its shards are written.
     is_fenced = any(key.startswith(INTENT_PREFIX) for key in transaction.puts) or not all(
-        key.startswith(EXCLUDED_PREFIXES) for key in written_keys
+        map(is_excluded, written_keys)
     )
     return keys.SEAL if is_fenced else None
 

@@ -19,6 +19,7 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.final_seal import FinalSeal, encode_final_seal
+from layerfair.rounds.models import find_highest_version, read_all_models
 from layerfair.rounds.records import find_record, get_record
 
 SEAL_PATH = "/seal"
@@ -63,15 +64,14 @@ def encode_backup_message(deployment_id: str) -> bytes:
 async def apply_seal_order(metadata: MetadataStore, order: SealOrder) -> SealResult:
     """Seal this deployment if it precedes that of the verified `order`."""
     while True:
-        snapshot = await metadata.read(
-            keys.DEPLOYMENT, keys.SEAL_ORDER, keys.FINAL_SEAL, keys.SUSPENSION, *ACCESS_RANGES
-        )
+        ranges = (keys.DEPLOYMENT, keys.SEAL_ORDER, keys.FINAL_SEAL, keys.SUSPENSION)
+        snapshot = await read_all_models(metadata, (*ranges, *ACCESS_RANGES), [keys.PUBLISHED])
         # These raise while a restore or a move is loading, since its own order may be missing.
         identity = get_record(snapshot, keys.DEPLOYMENT, DeploymentIdentity)
         access_list = get_access_list(snapshot)
         if not identity.is_current:
             raise UnavailableError("this server runs another release than its deployment")
-        result = SealResult(identity.deployment_id, access_list.published_version)
+        result = SealResult(identity.deployment_id, find_highest_version(snapshot))
         own_order = find_record(snapshot, keys.SEAL_ORDER, SealOrder)
         if own_order and own_order.first_version >= order.first_version:
             return result

@@ -15,6 +15,7 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
 from layerfair.protocol.moves import Move
 from layerfair.rounds import keys
+from layerfair.rounds.models import list_model_names, select_model, split_stored_key
 from layerfair.rounds.records import (
     Published,
     find_record,
@@ -39,6 +40,10 @@ EXCLUDED_PREFIXES = (
     keys.TERM,
     keys.HEARTBEAT,
 )
+
+
+def is_excluded(stored_key: str) -> bool:
+    return split_stored_key(stored_key)[1].startswith(EXCLUDED_PREFIXES)
 
 
 def _awaits_replacement(snapshot: Snapshot) -> bool:
@@ -105,7 +110,10 @@ async def start_backup(
         raise UnavailableError(f"another attempt is starting backup {backup_id}")
 
     published = get_record(snapshot, keys.PUBLISHED, Published)
-    checkpoint = await read_checkpoint(network, published)
+    objects = []
+    for model in (select_model(snapshot, name) for name in list_model_names(snapshot)):
+        checkpoint = await read_checkpoint(network, get_record(model, keys.PUBLISHED, Published))
+        objects += list_reachable_objects(model, checkpoint)
     return Manifest(
         format_version=FORMAT_VERSION,
         created_at=time.time(),
@@ -113,11 +121,11 @@ async def start_backup(
         ca_certificate=config.ca_path.read_text(),
         model_schema=config.schema_path.read_text(encoding="utf-8"),
         configured_settings=get_configured_settings(snapshot).model_dump(),
-        objects=tuple(list_reachable_objects(snapshot, checkpoint)),
+        objects=tuple(objects),
         entries=tuple(
             (entry.key, entry.value.decode(), entry.revision)
             for entry in snapshot.list("")
-            if not entry.key.startswith(EXCLUDED_PREFIXES)
+            if not is_excluded(entry.key)
         ),
         servers=config.servers,
     )

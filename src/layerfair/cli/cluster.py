@@ -14,9 +14,11 @@ from layerfair.cli.session_options import (
     WRITE_TIMEOUT_SECONDS,
     AsJson,
     KitDirectory,
+    ModelName,
     Timeout,
     connect,
 )
+from layerfair.protocol.models import DEFAULT_MODEL
 
 app = typer.Typer(no_args_is_help=True, help="Change settings and maintain servers.")
 
@@ -25,10 +27,12 @@ def _print_wait(problem: str) -> None:
     typer.echo(f"Waiting: {problem}", err=True)
 
 
-def _patch_settings(kit: Path | None, timeout: float, patch: dict[str, Any]) -> Any:
+def _patch_settings(
+    kit: Path | None, model_name: str, timeout: float, patch: dict[str, Any]
+) -> Any:
     from layerfair.admin.settings import patch_settings
 
-    with connect(kit, timeout) as session:
+    with connect(kit, timeout, model_name=model_name) as session:
         return patch_settings(session, patch)
 
 
@@ -67,16 +71,24 @@ def activate_servers(
 
 
 @app.command("pause")
-def pause_training(kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS) -> None:
+def pause_training(
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
     """Keep the open round open. Uploads, downloads and a round that has closed continue."""
-    _patch_settings(kit, timeout, {"paused": True})
+    _patch_settings(kit, model_name, timeout, {"paused": True})
     typer.echo("Training is paused: no round closes until `layerfair cluster resume`.")
 
 
 @app.command("resume")
-def resume_training(kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS) -> None:
+def resume_training(
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
     """Let rounds close again."""
-    _patch_settings(kit, timeout, {"paused": None})
+    _patch_settings(kit, model_name, timeout, {"paused": None})
     typer.echo("Training is running.")
 
 
@@ -89,6 +101,7 @@ def set_settings(
             help="Such as round_seconds=300. NAME=default returns to layerfair.toml's value.",
         ),
     ] = None,
+    model_name: ModelName = DEFAULT_MODEL,
     kit: KitDirectory = None,
     as_json: AsJson = False,
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
@@ -96,7 +109,7 @@ def set_settings(
     """Change round settings while running, and show all of them."""
     values = parse_assignments(assignments)
     patch = {name.replace("-", "_"): value for name, value in values.items()}
-    result = _patch_settings(kit, timeout, patch)
+    result = _patch_settings(kit, model_name, timeout, patch)
     if as_json:
         print_json(result)
         return
@@ -110,11 +123,12 @@ def set_settings(
 @app.command("reject-round")
 def reject_round(
     number: Annotated[int, typer.Argument(min=1, metavar="ROUND")],
+    model_name: ModelName = DEFAULT_MODEL,
     kit: KitDirectory = None,
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Reject the updates of a closed round whose computation keeps failing."""
-    with connect(kit, timeout) as session:
+    with connect(kit, timeout, model_name=model_name) as session:
         session.apply("POST", f"/v1/admin/rounds/{number}/reject")
     typer.echo(
         f"Round {number} is rejected: it applies no update and no rollback, and publishes the "

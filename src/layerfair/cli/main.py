@@ -15,6 +15,7 @@ from layerfair.cli import (
     local_cluster,
     member,
     model,
+    models,
     move,
     report,
     server,
@@ -45,6 +46,7 @@ app.command("audit")(audit.show_audit_log)
 app.add_typer(member.app, name="member")
 app.add_typer(credential.app, name="credential")
 app.add_typer(model.app, name="model")
+app.add_typer(models.app, name="models")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(backup.app, name="backup")
 app.add_typer(move.app, name="move")

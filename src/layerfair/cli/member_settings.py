@@ -12,9 +12,11 @@ from layerfair.cli.session_options import (
     WRITE_TIMEOUT_SECONDS,
     AsJson,
     KitDirectory,
+    ModelName,
     Timeout,
     connect,
 )
+from layerfair.protocol.models import DEFAULT_MODEL
 
 
 def _parse_value(text: str | None) -> Any:
@@ -37,13 +39,14 @@ def set_member_settings(
             help="Such as learning_rate=0.01. NAME=default returns to each member's own value.",
         ),
     ] = None,
+    model_name: ModelName = DEFAULT_MODEL,
     kit: KitDirectory = None,
     as_json: AsJson = False,
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Change the settings that members receive with each download, and show all of them."""
     patch = {name: _parse_value(text) for name, text in parse_assignments(assignments).items()}
-    with connect(kit, timeout) as session:
+    with connect(kit, timeout, model_name=model_name) as session:
         path = "/v1/admin/member-settings"
         settings = session.apply("PATCH", path, patch) if patch else session.get(path)
     if as_json:

@@ -17,11 +17,13 @@ from layerfair.cli.session_options import (
     WRITE_TIMEOUT_SECONDS,
     AsJson,
     KitDirectory,
+    ModelName,
     Timeout,
     connect,
 )
 from layerfair.cli.version_table import print_versions
 from layerfair.errors import ConfigurationError, LayerfairError
+from layerfair.protocol.models import DEFAULT_MODEL
 
 if TYPE_CHECKING:
     from layerfair.admin.session import AdminSession
@@ -40,10 +42,13 @@ Version = Annotated[int, typer.Argument(min=0)]
 
 @app.command("list")
 def list_versions(
-    kit: KitDirectory = None, as_json: AsJson = False, timeout: Timeout = READ_TIMEOUT_SECONDS
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    as_json: AsJson = False,
+    timeout: Timeout = READ_TIMEOUT_SECONDS,
 ) -> None:
     """List the retained versions, and show the current release."""
-    with connect(kit, timeout) as session:
+    with connect(kit, timeout, model_name=model_name) as session:
         versions = session.get("/v1/admin/versions")["versions"]
         if as_json:
             print_json(versions)
@@ -106,6 +111,7 @@ def export_model(
         typer.Option("--output", "-o", dir_okay=False, show_default="model-VERSION.safetensors"),
     ] = None,
     force: Annotated[bool, typer.Option("--force", help="Replace an existing file.")] = False,
+    model_name: ModelName = DEFAULT_MODEL,
     kit: KitDirectory = None,
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
@@ -120,7 +126,7 @@ def export_model(
             f"--output is {output_path}, but an export is a safetensors file; name it "
             f"{output_path.with_suffix('.safetensors')} and read it with safetensors' load_file"
         )
-    with connect(kit, timeout) as session:
+    with connect(kit, timeout, model_name=model_name) as session:
         if is_best and (entry := _find_best_release(session)):
             kind, number, stem = "release", entry["number"], "release"
         else:
@@ -160,6 +166,7 @@ def release_model(
     candidate: Annotated[
         int | None, typer.Option(min=1, help="Release this candidate, which awaits approval.")
     ] = None,
+    model_name: ModelName = DEFAULT_MODEL,
     kit: KitDirectory = None,
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
@@ -167,7 +174,7 @@ def release_model(
     if (version is None) == (candidate is None):
         raise ConfigurationError("pass either VERSION or --candidate")
     body = {"version": version} if candidate is None else {"candidate": candidate}
-    with connect(kit, timeout) as session:
+    with connect(kit, timeout, model_name=model_name) as session:
         release = session.apply("POST", "/v1/admin/releases", body)
     source = f"Version {version}" if candidate is None else f"Candidate {candidate}"
     typer.echo(f"{source} is release {release['number']} (SHA-256 {release['digest']}).")
@@ -175,20 +182,26 @@ def release_model(
 
 @app.command("pin")
 def pin_version(
-    version: Version, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
+    version: Version,
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Keep a version until it is unpinned."""
-    with connect(kit, timeout) as session:
+    with connect(kit, timeout, model_name=model_name) as session:
         session.apply("PUT", f"/v1/admin/versions/{version}/pin")
     typer.echo(f"Version {version} is pinned.")
 
 
 @app.command("unpin")
 def unpin_version(
-    version: Version, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
+    version: Version,
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Let a version expire. One that is older than retained_versions is deleted at once."""
-    with connect(kit, timeout) as session:
+    with connect(kit, timeout, model_name=model_name) as session:
         session.apply("DELETE", f"/v1/admin/versions/{version}/pin")
     typer.echo(f"Version {version} is not pinned.")
 
@@ -201,6 +214,7 @@ def replace_model(
     layers: options.Layers = None,
     buffers: options.Buffers = None,
     frozen: options.Frozen = None,
+    model_name: ModelName = DEFAULT_MODEL,
     kit: KitDirectory = None,
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
@@ -212,7 +226,7 @@ def replace_model(
     from layerfair.admin.model_upload import upload_model
 
     patterns = {"layers": options.parse_layers(layers), "buffers": buffers, "frozen": frozen}
-    with connect(kit, timeout) as session:
+    with connect(kit, timeout, model_name=model_name) as session:
         result = upload_model(session, path, patterns)
         version = result["new_version"]
         typer.echo(
@@ -246,10 +260,13 @@ def _is_release_change_pending(status: dict[str, Any], version: int) -> bool:
 
 @app.command("rollback")
 def roll_back_model(
-    version: Version, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
+    version: Version,
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Publish an earlier version's weights as a new version, rejecting the open round's updates."""
-    with connect(kit, timeout) as session:
+    with connect(kit, timeout, model_name=model_name) as session:
         session.apply("POST", "/v1/admin/rollback", {"version": version})
         typer.echo(
             f"The open round closes now, and will publish the weights of version {version} as a "

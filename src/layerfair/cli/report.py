@@ -16,10 +16,12 @@ from layerfair.cli.session_options import (
     READ_TIMEOUT_SECONDS,
     AsJson,
     KitDirectory,
+    ModelName,
     Timeout,
     connect,
 )
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.models import DEFAULT_MODEL
 
 _LISTED_MEMBER_COUNT = 20
 _PRINT_FUNCTIONS: dict[str, Callable[[Any, int | None], None]] = {
@@ -50,6 +52,7 @@ def show_report(
         bool,
         typer.Option("--text-ids", help="Print CSV in which spreadsheets keep an ID such as 021."),
     ] = False,
+    model_name: ModelName = DEFAULT_MODEL,
     kit: KitDirectory = None,
     timeout: Timeout = READ_TIMEOUT_SECONDS,
 ) -> None:
@@ -67,7 +70,7 @@ def show_report(
     path = f"/v1/{collection}/{'latest' if number is None else number}"
     csv_format = "csv-text-ids" if has_text_ids else "csv"
     query = {"revision": revision, "format": csv_format if as_csv else None}
-    with connect(kit, timeout, is_member_allowed=True) as session:
+    with connect(kit, timeout, is_member_allowed=True, model_name=model_name) as session:
         try:
             content = session.transport.request_bytes("GET", path, query=query)
         except ApiError as error:

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.models import DEFAULT_MODEL
 
 if TYPE_CHECKING:
     from layerfair.admin.session import AdminSession
@@ -28,11 +29,17 @@ KitDirectory = Annotated[
 Timeout = Annotated[
     float, typer.Option(min=0, help="Seconds to retry while no server makes progress.")
 ]
+ModelName = Annotated[
+    str, typer.Option("--model", envvar="LAYERFAIR_MODEL", help="One of `layerfair models list`.")
+]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 
 def connect(
-    kit_directory: Path | None, timeout: float, is_member_allowed: bool = False
+    kit_directory: Path | None,
+    timeout: float,
+    is_member_allowed: bool = False,
+    model_name: str = DEFAULT_MODEL,
 ) -> AbstractContextManager["AdminSession"]:
     # These commands do no arithmetic, and OpenBLAS would start a spinning thread for each core.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -44,4 +51,4 @@ def connect(
             "no kit was found; pass --kit DIRECTORY or set LAYERFAIR_KIT. "
             "`layerfair init` writes the administrator kit to deployment/admin"
         )
-    return open_session(kit_directory, timeout, is_member_allowed)
+    return open_session(kit_directory, timeout, is_member_allowed, model_name)

@@ -9,8 +9,9 @@ from layerfair._support.quorum import get_majority_count
 from layerfair._support.text import format_count, format_ranges
 from layerfair.cli.output import format_size, print_json, print_table
 from layerfair.cli.release_status import format_release_status
-from layerfair.cli.session_options import AsJson, KitDirectory, Timeout, connect
+from layerfair.cli.session_options import AsJson, KitDirectory, ModelName, Timeout, connect
 from layerfair.cli.sites import list_site_warnings
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.stand_in_coverage import describe_coverage
 
 if TYPE_CHECKING:
@@ -32,10 +33,13 @@ def describe_lost_rounds(ranges: Iterable[tuple[int, int]]) -> str:
 
 
 def show_status(
-    kit: KitDirectory = None, as_json: AsJson = False, timeout: Timeout = _STATUS_TIMEOUT_SECONDS
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    as_json: AsJson = False,
+    timeout: Timeout = _STATUS_TIMEOUT_SECONDS,
 ) -> None:
     """Show what the current round waits for, and the servers' health. A member kit also works."""
-    with connect(kit, timeout, is_member_allowed=True) as session:
+    with connect(kit, timeout, is_member_allowed=True, model_name=model_name) as session:
         from layerfair.admin.health import fetch_status
 
         status = fetch_status(session)

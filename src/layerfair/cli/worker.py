@@ -10,6 +10,7 @@ from typing import Annotated, Any
 import typer
 
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.models import DEFAULT_MODEL
 
 
 def _create_model(name: str) -> Any:
@@ -40,6 +41,9 @@ def start_worker(
             "By default, the program in the model file is run.",
         ),
     ] = None,
+    model_name: Annotated[
+        str, typer.Option(help="One of `layerfair models list`.")
+    ] = DEFAULT_MODEL,
 ) -> None:
     """Compute the stand-in updates of absent members, until interrupted."""
     if not find_spec("torch"):
@@ -48,4 +52,4 @@ def start_worker(
 
     logging.basicConfig(format="%(asctime)s %(message)s")
     logging.getLogger("layerfair.worker").setLevel(logging.INFO)
-    run_worker(kit, None if model is None else _create_model(model))
+    run_worker(kit, None if model is None else _create_model(model), model_name=model_name)

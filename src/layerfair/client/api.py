@@ -40,6 +40,7 @@ from layerfair.client.upload import RECEIPT_KEYS, Upload, get_update_target
 from layerfair.errors import InvalidUpdateError, LayerfairError
 from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING, ENCODING_METADATA_KEY
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
+from layerfair.protocol.models import DEFAULT_MODEL, MODELS_PATH
 from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.update_direction import UpdateDirection, parse_update_direction
 from layerfair.protocol.update_ids import UPDATE_ID_RULE, is_valid_update_id
@@ -107,6 +108,7 @@ class Client:
         self,
         kit_directory: str | PathLike[str],
         *,
+        model_name: str = DEFAULT_MODEL,
         on_progress: ProgressCallback | None = None,
         retry_timeout: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
         state_directory: str | PathLike[str] | None = None,
@@ -120,13 +122,20 @@ class Client:
             )
         self.upload_dtype = upload_dtype
         self.transport = Transport(
-            kit_directory, retry_timeout=retry_timeout, state_directory=state_directory
+            kit_directory,
+            retry_timeout=retry_timeout,
+            state_directory=state_directory,
+            model_name=model_name,
         )
         self.member_id = self.transport.kit.member_id
         self.on_progress = on_progress
         self._partial_downloads: PartialDownloads = {}
         self._unresolved_update_ids: set[str] = set()
         self._urls_refreshed_at = time.monotonic()
+
+    def list_models(self, timeout: float | None = None) -> list[dict[str, Any]]:
+        """Return the name and state of each model for which this member is eligible."""
+        return list(self.transport.request_json("GET", MODELS_PATH, timeout=timeout)["models"])
 
     def fetch_model(self, after_version: int | None = None, timeout: float | None = None) -> Model:
         """Download the latest published version, after waiting for one above `after_version`.

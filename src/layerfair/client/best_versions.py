@@ -21,6 +21,7 @@ from layerfair.client.state_import import BEST_LOCK_NAME, prepare_state_director
 from layerfair.client.transport import Transport
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.kit import load_kit
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.tensors import Weights
 
 logger = logging.getLogger("layerfair.client")
@@ -83,13 +84,17 @@ def delete_discarded_versions(state_directory: Path, status: Mapping[str, Any]) 
 
 
 def load_best_version(
-    kit_directory: str | PathLike[str], state_directory: str | PathLike[str] | None = None
+    kit_directory: str | PathLike[str],
+    state_directory: str | PathLike[str] | None = None,
+    model_name: str = DEFAULT_MODEL,
 ) -> BestVersion:
     """Return the best version that a member loop with `keep_best_of` kept, and is not discarded.
 
     If no server answers within 5 s, only the rollbacks that this member already knows count.
     """
-    with Transport(kit_directory, state_directory=state_directory) as transport:
+    with Transport(
+        kit_directory, state_directory=state_directory, model_name=model_name
+    ) as transport:
         directory, status = transport.state_directory, None
         try:
             status = transport.get_status(_STATUS_TIMEOUT_SECONDS)
@@ -123,11 +128,13 @@ def read_best_version(
 
 
 def find_state_directory(
-    kit_directory: str | PathLike[str], state_directory: str | PathLike[str] | None
+    kit_directory: str | PathLike[str],
+    state_directory: str | PathLike[str] | None,
+    model_name: str = DEFAULT_MODEL,
 ) -> Path:
     """Return the directory in which a Client with these arguments keeps its state."""
     parent_directory = None if state_directory is None else Path(state_directory)
-    return prepare_state_directory(load_kit(kit_directory), parent_directory)
+    return prepare_state_directory(load_kit(kit_directory), parent_directory, model_name)
 
 
 def _list_kept_files(state_directory: Path, with_discarded: bool = True) -> list[tuple[int, Path]]:

@@ -25,6 +25,7 @@ from layerfair.client.failover import (
 from layerfair.client.pool import ServerPool
 from layerfair.protocol.evaluation import SAVED_HEADER
 from layerfair.protocol.long_polls import INTERIM_HEADER, INTERIM_VALUE
+from layerfair.protocol.models import DEFAULT_MODEL, add_model_prefix
 from layerfair.protocol.moves import SERVERS_HEADER
 
 logger = logging.getLogger("layerfair.client")
@@ -50,11 +51,17 @@ class Call:
     """The deadline and retry state of one operation. `url` is the current attempt's server."""
 
     def __init__(
-        self, pool: ServerPool, credential: str, timeout: float | None, retry_timeout: float
+        self,
+        pool: ServerPool,
+        credential: str,
+        timeout: float | None,
+        retry_timeout: float,
+        model_name: str = DEFAULT_MODEL,
     ) -> None:
         if timeout is not None and not timeout >= 0:
             raise ValueError(f"timeout must be None or at least 0, received {timeout!r}")
         self._pool = pool
+        self._model_name = model_name
         self.credential = credential
         self.retry_timeout = retry_timeout
         self._started_at = time.monotonic()
@@ -75,7 +82,7 @@ class Call:
 
     def create_parallel_call(self, url: str, timeout: float) -> "Call":
         """Return a call for another thread's request to `url`."""
-        call = Call(self._pool, self.credential, timeout, 0)
+        call = Call(self._pool, self.credential, timeout, 0, self._model_name)
         call.url = url
         return call
 
@@ -236,6 +243,7 @@ class Call:
             self._pool.open_connection(self.url, *timeouts) as connection,
             self._record_unanswered_write(method),
         ):
+            target = add_model_prefix(target, self._model_name)
             connection.send_request(method, target, headers, iterate_body(), check_stall)
             monitor.probe_interval = PROBE_INTERVAL_SECONDS
             phase_timeout, phase_callback = _DOWNLOAD_STALL_SECONDS, None

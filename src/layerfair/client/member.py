@@ -46,6 +46,7 @@ from layerfair.client.version_tensors import track_local_tensors
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.primary_metric import request_metric
 from layerfair.protocol.problems import ErrorCode
 from layerfair.protocol.receipts import Receipt
@@ -66,6 +67,8 @@ _FINAL_REFUSAL_CODES: set[ErrorCode] = {
 
 
 class MemberOptions(TypedDict, total=False):
+    model_name: str
+    """The model to train, if the deployment has several. Each has its own state directory."""
     round_count: int | None
     """Stop after sending this many updates, once the version of the last one's round is loaded.
     With `add_noise` or Opacus, the private updates of earlier runs count too."""
@@ -124,6 +127,7 @@ def iterate_versions(
     reporter = ConsoleReporter(options.get("show_progress", True))
     client = Client(
         kit_directory,
+        model_name=options.get("model_name", DEFAULT_MODEL),
         on_progress=reporter.print_progress,
         retry_timeout=DEFAULT_RETRY_TIMEOUT_SECONDS if once else math.inf,
         state_directory=options.get("state_directory"),

@@ -17,6 +17,7 @@ from layerfair._support.files import create_directory, inherit_owner, stage_file
 from layerfair.client.errors import RequestTimeoutError
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import Kit
+from layerfair.protocol.models import DEFAULT_MODEL
 
 logger = logging.getLogger("layerfair.client")
 
@@ -42,7 +43,7 @@ def _has_state(directory: Path) -> bool:
     return os.path.exists(directory / _CLIENT_FILE_NAME)
 
 
-def _find_member_directory(kit: Kit, parent_directory: Path) -> Path:
+def _find_member_directory(kit: Kit, parent_directory: Path, model_name: str) -> Path:
     """Use the first certificate's, unless a proxy's was put before one that has state."""
     pem = kit.ca_path.read_bytes()
     certificates = [
@@ -50,29 +51,33 @@ def _find_member_directory(kit: Kit, parent_directory: Path) -> Path:
         *re.findall(rb"(?s)-----BEGIN.*?(?=-----END)", pem),
     ]
     texts = [b"".join(text.split()) + str(kit.member_id).encode() for text in certificates]
-    paths = [parent_directory.absolute() / hashlib.sha256(text).hexdigest()[:16] for text in texts]
+    suffix = "" if model_name == DEFAULT_MODEL else f"-{model_name}"
+    names = (hashlib.sha256(text).hexdigest()[:16] + suffix for text in texts)
+    paths = [parent_directory.absolute() / name for name in names]
     return next(filter(_has_state, paths), paths[0])
 
 
-def get_state_directory(kit: Kit, parent_directory: Path | None = None) -> Path:
-    """Return a directory specific to the kit's deployment and member.
+def get_state_directory(
+    kit: Kit, parent_directory: Path | None = None, model_name: str = DEFAULT_MODEL
+) -> Path:
+    """Return a directory specific to the kit's deployment and member, and to the model.
 
     The CA certificate identifies the deployment, so a kit directory that is provisioned again
     starts with no state.
     """
     if parent_directory is not None:
         # Releases up to 0.3.0 took a leading "~" for the name of a directory.
-        literal = _find_member_directory(kit, parent_directory)
+        literal = _find_member_directory(kit, parent_directory, model_name)
         if _has_state(literal):
             return literal
-        return _find_member_directory(kit, parent_directory.expanduser())
-    return select_default_directory(kit)[0]
+        return _find_member_directory(kit, parent_directory.expanduser(), model_name)
+    return select_default_directory(kit, model_name)[0]
 
 
-def select_default_directory(kit: Kit) -> tuple[Path, Path | None]:
+def select_default_directory(kit: Kit, model_name: str = DEFAULT_MODEL) -> tuple[Path, Path | None]:
     """Return the default state directory, and the other possible one if that holds a state."""
-    in_kit = _find_member_directory(kit, kit.directory / "state")
-    in_home = _find_member_directory(kit, get_user_state_directory())
+    in_kit = _find_member_directory(kit, kit.directory / "state", model_name)
+    in_home = _find_member_directory(kit, get_user_state_directory(), model_name)
     is_in_kit, is_in_home = _has_state(in_kit), _has_state(in_home)
     paths = [path for path in (in_kit, in_kit.parent) if os.path.exists(path)] or [kit.directory]
     if all(os.access(path, os.W_OK) for path in paths) and (is_in_kit or not is_in_home):

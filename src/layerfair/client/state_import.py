@@ -24,6 +24,7 @@ from layerfair.client.state import (
 )
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import Kit
+from layerfair.protocol.models import DEFAULT_MODEL, check_model_name
 
 logger = logging.getLogger("layerfair.client")
 
@@ -51,11 +52,14 @@ _LOCK_TIMEOUT_SECONDS = 300.0
 _ACCESS_ERRORS = (errno.EACCES, errno.EPERM, errno.EROFS)
 
 
-def prepare_state_directory(kit: Kit, parent_directory: Path | None) -> Path:
+def prepare_state_directory(
+    kit: Kit, parent_directory: Path | None, model_name: str = DEFAULT_MODEL
+) -> Path:
     """Like `get_state_directory`, but first import what changed in the other default directory."""
+    check_model_name(model_name)
     if parent_directory is not None or kit.member_id is None:
-        return get_state_directory(kit, parent_directory)
-    directory, source = select_default_directory(kit)
+        return get_state_directory(kit, parent_directory, model_name)
+    directory, source = select_default_directory(kit, model_name)
     try:
         if source:
             _import_changed_files(source, directory)

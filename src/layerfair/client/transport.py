@@ -26,6 +26,7 @@ from layerfair.client.state_import import prepare_state_directory
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.evaluation import SAVED_HEADER
 from layerfair.protocol.kit import is_server_url, load_kit
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.moves import SERVERS_HEADER
 
 Result = TypeVar("Result")
@@ -53,6 +54,7 @@ class Transport:
         *,
         retry_timeout: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
         state_directory: str | PathLike[str] | None = None,
+        model_name: str = DEFAULT_MODEL,
     ) -> None:
         self.kit = load_kit(Path(kit_directory).expanduser().absolute())
         self.retry_timeout = retry_timeout
@@ -63,9 +65,12 @@ class Transport:
         if self.kit.trust_system_certificates:
             context.load_default_certs()
         parent_directory = None if state_directory is None else Path(state_directory)
-        self.state_directory = prepare_state_directory(self.kit, parent_directory)
-        self.state_file = StateFile(self.state_directory)
-        state = self.state_file.read()
+        self.state_directory = prepare_state_directory(self.kit, parent_directory, model_name)
+        self.model_name = model_name
+        self.state_file = self._servers_file = StateFile(self.state_directory)
+        if model_name != DEFAULT_MODEL:  # All models share what is known about the servers.
+            self._servers_file = StateFile(prepare_state_directory(self.kit, parent_directory))
+        state = self._servers_file.read()
         is_same_kit = state.get("kit_urls") == list(self.kit.server_urls)
         urls = list(filter(is_server_url, state.get("server_urls", ()))) if is_same_kit else []
         self.pool = ServerPool(urls or self.kit.server_urls, context, self.kit.member_index)
@@ -100,7 +105,7 @@ class Transport:
             retry_timeout = math.inf
         elif retry_timeout is None:
             retry_timeout = self.retry_timeout
-        call = Call(self.pool, self.kit.credential, timeout, retry_timeout)
+        call = Call(self.pool, self.kit.credential, timeout, retry_timeout, self.model_name)
         try:
             while True:
                 try:
@@ -240,7 +245,7 @@ class Transport:
                 self._save_state()
 
     def _save_state(self) -> None:
-        with self.state_file.edit(_STATE_LOCK_SECONDS) as state:
+        with self._servers_file.edit(_STATE_LOCK_SECONDS) as state:
             if self._has_unsaved_urls:
                 urls = sorted(self.pool.urls)
                 state.update(kit_urls=list(self.kit.server_urls), server_urls=urls)

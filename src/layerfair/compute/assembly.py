@@ -284,7 +284,7 @@ async def _fetch_payloads(
     async def fetch_from(server_index: int) -> None:
         owned = [pair for pair in changed if pair[1].server_index == server_index]
         extents = tuple((get_payload_offset(p), source.record.payload_size) for p, source in owned)
-        request = PayloadsRequest(job_id, extents)
+        request = PayloadsRequest(job_id, extents, worker.scratch.model_name)
         content = memoryview(
             read_payloads(worker.scratch, request)
             if server_index == network.server_index

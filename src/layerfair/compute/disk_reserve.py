@@ -5,7 +5,7 @@ from layerfair.config import ServerConfig
 from layerfair.tensors import ModelSchema
 
 
-def _get_model_size(schema: ModelSchema) -> int:
+def get_model_size(schema: ModelSchema) -> int:
     return sum(tensor.size * tensor.dtype.itemsize for tensor in schema.tensors)
 
 
@@ -20,7 +20,7 @@ def get_reserved_bytes(config: ServerConfig, schema: ModelSchema) -> int:
 
 def get_round_bytes(schema: ModelSchema) -> int:
     """Return the part of the reserve that depends on the model."""
-    return _compute_round_bytes(_get_model_size(schema), get_row_size(schema, "float32"))
+    return _compute_round_bytes(get_model_size(schema), get_row_size(schema, "float32"))
 
 
 def estimate_reserved_bytes(config: ServerConfig, file_size: int) -> int:
@@ -34,4 +34,4 @@ def _compute_round_bytes(model_size: int, row_size: int) -> int:
 
 def get_candidate_bytes(schema: ModelSchema) -> int:
     """Return the space for the average, the release, a candidate and its step."""
-    return 2 * (get_row_size(schema, "float32") + _get_model_size(schema))
+    return 2 * (get_row_size(schema, "float32") + get_model_size(schema))

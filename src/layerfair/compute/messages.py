@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from layerfair._support.json_arrays import JsonFloat64Array
 from layerfair.aggregation import Assessment, RoundPlan
 from layerfair.aggregation.passes.records import LayerStep, LayerSum, MeasuredStep
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.storage.layout import ObjectReference, StoredModel
 
 RESUME_PATH = "/compute/resume"
@@ -131,6 +132,7 @@ class ReplanRequest:
 class PayloadsRequest(JobRequest):
     extents: tuple[tuple[int, int], ...]
     """(Offset, size) pairs in the job's file of payloads."""
+    model_name: str = DEFAULT_MODEL
 
 
 @dataclass(frozen=True)

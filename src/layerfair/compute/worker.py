@@ -24,6 +24,7 @@ from layerfair.compute.row_objects import get_tile_layout
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.processes.supervision import SupervisedWorker
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rpc import PeerTable
 from layerfair.storage.layout import Layout
 from layerfair.storage.network import ShardNetwork, open_shard_network
@@ -71,14 +72,16 @@ _Call = Callable[[Worker], Awaitable[Any]]
 
 
 async def _serve_tasks(
-    config: ServerConfig, schema: ModelSchema, table: PeerTable, parent: Channel
+    config: ServerConfig, schema: ModelSchema, table: PeerTable, model_name: str, parent: Channel
 ) -> None:
     """Run in a worker process: answer each call with its (result, exception)."""
     os.nice(_NICE_INCREMENT)
     layout = get_tile_layout(schema, table.server_count)
     network = open_shard_network(config, table)
     kernels = load_kernels(schema, config.data_directory)
-    worker = Worker(config, schema, layout, network, Scratch(config.data_directory), kernels)
+    worker = Worker(
+        config, schema, layout, network, Scratch(config.data_directory, model_name), kernels
+    )
     await parent.send(None)  # Signals that the worker is ready.
 
     async def run_call(call: _Call) -> tuple[object, Exception | None]:
@@ -99,17 +102,27 @@ class WorkerPool:
     """The caller must run each of `workers`. They share no queue or lock, so each fails alone."""
 
     def __init__(
-        self, config: ServerConfig, schema: ModelSchema, table: PeerTable, worker_count: int
+        self,
+        config: ServerConfig,
+        schema: ModelSchema,
+        table: PeerTable,
+        worker_count: int,
+        model_name: str = DEFAULT_MODEL,
     ) -> None:
         self.worker_count = worker_count
         # More tasks than workers even out their different speeds.
         self.task_count = 2 * worker_count
         self.has_started = asyncio.Event()
         self._calls: asyncio.Queue[tuple[_Call, asyncio.Future[Any]]] = asyncio.Queue()
-        serve = partial(_serve_tasks, config, schema, table)
+        serve = partial(_serve_tasks, config, schema, table, model_name)
+        suffix = "" if model_name == DEFAULT_MODEL else f" of model {model_name}"
         self.workers = [
             SupervisedWorker(
-                f"compute worker {number}", config, serve, self._send_calls, STAGE_TIMEOUT_SECONDS
+                f"compute worker {number}{suffix}",
+                config,
+                serve,
+                self._send_calls,
+                STAGE_TIMEOUT_SECONDS,
             )
             for number in range(1, worker_count + 1)
         ]

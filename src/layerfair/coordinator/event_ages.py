@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from layerfair.rpc.reports import ServerHealth
+from layerfair.rpc.reports import ModelProgress
 
 # A changed report wakes every server. A successor's timers are late by at most this much.
 _REPORTED_RESOLUTION_SECONDS = 5.0
@@ -31,8 +31,11 @@ class Stopwatch:
             self._start(number, age)
 
     def build_report(self) -> tuple[int, float]:
-        age = time.monotonic() - self._started_at if self._number >= 0 else 0.0
-        return self._number, age - age % _REPORTED_RESOLUTION_SECONDS
+        """The ages of all models change at the same moments, so that they share a heartbeat."""
+        reported_at = (
+            time.monotonic() // _REPORTED_RESOLUTION_SECONDS * _REPORTED_RESOLUTION_SECONDS
+        )
+        return self._number, max(0.0, reported_at - self._started_at) if self._number >= 0 else 0.0
 
     def _start(self, number: int, age: float) -> None:
         self._number, self._started_at = number, time.monotonic() - age
@@ -43,7 +46,7 @@ class EventAges:
     open_round: Stopwatch = field(default_factory=Stopwatch)
     published: Stopwatch = field(default_factory=Stopwatch)
 
-    def adopt_reports(self, reports: Iterable[ServerHealth]) -> None:
+    def adopt_reports(self, reports: Iterable[ModelProgress]) -> None:
         for report in reports:
             self.open_round.adopt_report(*report.round_age)
             self.published.adopt_report(*report.version_age)

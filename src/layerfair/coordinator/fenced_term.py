@@ -8,6 +8,7 @@ from layerfair.config import ServerConfig
 from layerfair.coordinator.backup_holds import HoldTimer
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.model_store import get_model_name
 from layerfair.rounds.records import Checkpoint, Published
 from layerfair.rpc import PeerClient
 from layerfair.storage.layout import ObjectReference
@@ -36,6 +37,10 @@ class Term:
     """By object ID, the attempts to publish the closed round that found the object lost."""
     hold_timer: HoldTimer = field(default_factory=HoldTimer)
     _checkpoints: dict[ObjectReference | None, Checkpoint] = field(default_factory=dict)
+
+    @property
+    def model_name(self) -> str:
+        return get_model_name(self.metadata)
 
     def fence_transaction(self, transaction: Transaction) -> Transaction:
         """Make the transaction fail once another server has taken over."""

@@ -11,6 +11,8 @@ from layerfair._support.serialization import encode_json
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Entry, MetadataStore, Snapshot, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.model_store import get_model_name
+from layerfair.rounds.models import find_model_key
 from layerfair.rounds.records import find_record, get_archive, get_revisions
 from layerfair.rounds.releases.records import (
     CandidateResults,
@@ -35,10 +37,10 @@ async def _read_dispensable_records(metadata: MetadataStore) -> tuple[Snapshot, 
     )
     stop_key = keys.build_key(keys.ROUNDS, find_record(snapshot, keys.COMMITTED, int) or 0)
     return snapshot, {
-        owner.key.removeprefix(OWNER_PREFIX): owner
+        owner.key.removeprefix(OWNER_PREFIX): replace(owner, value=key.encode())
         for owner in snapshot.list(OWNER_PREFIX)
-        if keys.ROUNDS < (key := owner.value.decode()) < stop_key
-        or key.startswith(_RELEASE_PREFIXES)
+        if (key := find_model_key(get_model_name(metadata), owner.value.decode()))
+        and (keys.ROUNDS < key < stop_key or key.startswith(_RELEASE_PREFIXES))
     }
 
 

@@ -8,9 +8,11 @@ from layerfair._support.serialization import encode_json
 from layerfair.aggregation import POLICY_VERSION, AggregatorState
 from layerfair.coordinator.fenced_term import Term
 from layerfair.deployment_identity import DeploymentIdentity
-from layerfair.metadata import Snapshot
+from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.lineage import LineageEntry
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
+from layerfair.rounds.models import ModelRecord, get_record_key
 from layerfair.rounds.records import (
     Checkpoint,
     Publication,
@@ -41,9 +43,15 @@ async def publish_replacement(term: Term, state_snapshot: Snapshot) -> None:
     round_key = keys.build_key(keys.ROUNDS, version)
     rejections_key = keys.build_key(keys.REJECTIONS, version)
     admissions = keys.build_range(keys.ADMISSIONS, version)
-    snapshot = await term.metadata.read(round_key, rejections_key, admissions, keys.DEPLOYMENT)
+    is_default = term.model_name == DEFAULT_MODEL
+    identity_key = keys.DEPLOYMENT if is_default else get_record_key(term.model_name)
+    snapshot = await term.metadata.read(round_key, rejections_key, admissions, identity_key)
     updates = tuple(list_records(snapshot, admissions.key, Update))
-    identity = get_record(snapshot, keys.DEPLOYMENT, DeploymentIdentity)
+    identity = (
+        get_record(snapshot, identity_key, DeploymentIdentity)
+        if is_default
+        else get_record(snapshot, identity_key, ModelRecord)
+    )
     lineage = get_record(state_snapshot, keys.PUBLISHED, Published).lineage
     content = encode_json(Checkpoint(AggregatorState.create(version)))
     checkpoint = create_reference("checkpoint", len(content))
@@ -74,12 +82,10 @@ async def publish_replacement(term: Term, state_snapshot: Snapshot) -> None:
         transaction = publish_round(
             state_snapshot, record, publication, published, get_revision(snapshot, rejections_key)
         )
-        puts = {keys.DEPLOYMENT: encode_json(replace(identity, schema_version=version))}
-        transaction = replace(
-            transaction,
-            puts={**transaction.puts, **puts},
-            deletes=[*transaction.deletes, keys.REPLACEMENT],
-            delete_prefixes=[*transaction.delete_prefixes, keys.STAND_INS],
+        puts = {identity_key: encode_json(replace(identity, schema_version=version))}
+        revisions = {identity_key: get_revision(snapshot, identity_key)}
+        transaction = transaction.merge(
+            Transaction(revisions, puts, [keys.REPLACEMENT], [keys.STAND_INS])
         )
         if await intent.commit(term.metadata, term.fence_transaction(transaction)):
             logger.info("published version %d, which replaces the model", version)

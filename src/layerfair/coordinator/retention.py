@@ -2,15 +2,19 @@
 
 import asyncio
 import time
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from layerfair._support.concurrency import get_seconds_until_tick
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair._support.task_failures import NextWork
 from layerfair.archive.release_lookup import get_release_archive
-from layerfair.coordinator.fenced_term import Term
+from layerfair.coordinator.fenced_term import Term, read_checkpoint
+from layerfair.errors import UnavailableError
 from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, RECHECK_SECONDS, Snapshot, Transaction
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
+from layerfair.rounds.models import list_model_names, read_all_models, scope_key, select_model
 from layerfair.rounds.records import (
     Checkpoint,
     OpenRound,
@@ -21,6 +25,7 @@ from layerfair.rounds.records import (
     find_record,
     get_archive,
     get_record,
+    get_revision,
     get_revisions,
     get_settings,
     list_records,
@@ -39,6 +44,12 @@ from layerfair.storage.layout import ObjectReference
 _INTENT_TIMEOUT_SECONDS = 300.0
 _MAX_DELETES = MAX_TRANSACTION_OPERATIONS // 2
 _ROOT_KEYS = (keys.PUBLISHED, keys.ARCHIVE, keys.REPLACEMENT, keys.RELEASES, keys.RELEASE_ARCHIVE)
+_MODEL_RANGES = (
+    *_ROOT_KEYS,
+    keys.build_range(keys.VERSIONS),
+    keys.build_range(keys.ADMISSIONS),
+    keys.build_range(keys.STAND_INS),
+)
 _COUNT_INTERVAL_SECONDS = 2.0
 _INTENT_CHECKS_PER_TIMEOUT = 30
 
@@ -72,26 +83,46 @@ async def expire_versions(term: Term) -> NextWork:
     return term.metadata.wait_for_change(input_keys, snapshot.revision)
 
 
-async def release_objects(term: Term) -> NextWork:
+CheckpointCache = dict[str, tuple[ObjectReference | None, Checkpoint]]
+"""The latest checkpoint of each named model."""
+
+
+async def _load_checkpoint(
+    term: Term, cache: CheckpointCache, model_name: str, published: Published
+) -> Checkpoint:
+    if model_name == DEFAULT_MODEL:
+        return await term.load_checkpoint(published)
+    if model_name not in cache or cache[model_name][0] != published.checkpoint:
+        cache[model_name] = published.checkpoint, await read_checkpoint(term.network, published)
+    return cache[model_name][1]
+
+
+async def release_objects(term: Term, checkpoints: CheckpointCache) -> NextWork:
     """Delete the catalog records of unreachable objects, and expired holds. Then await a change.
 
     An object that one snapshot shows to be unreachable never becomes reachable again.
     """
     value_prefixes, revision = await release_replaced_values(term.metadata, term.network)
-    snapshot = await term.metadata.read(
-        *_ROOT_KEYS,
-        keys.build_range(keys.VERSIONS),
-        keys.build_range(keys.ADMISSIONS),
+    shared_ranges = (
         keys.build_range(keys.HOLDS),
-        keys.build_range(keys.STAND_INS),
         keys.build_range(OBJECT_PREFIX, keys_only=True),
         keys.build_range(OWNER_PREFIX, keys_only=True),
     )
-    published = get_record(snapshot, keys.PUBLISHED, Published)
-    references = list_reachable_objects(snapshot, await term.load_checkpoint(published))
+    snapshot = await read_all_models(term.metadata, shared_ranges, _MODEL_RANGES)
+    held_revision, expired_holds = term.hold_timer.evaluate_holds(snapshot, time.monotonic())
+    references, names, failure = [], list_model_names(snapshot), None
+    for name in names:
+        model = select_model(snapshot, name) if len(names) > 1 else snapshot
+        published = get_record(model, keys.PUBLISHED, Published)
+        try:
+            checkpoint = await _load_checkpoint(term, checkpoints, name, published)
+        except UnavailableError as error:
+            # Its history has only earlier objects, so the other models' later ones are released.
+            checkpoint, failure = Checkpoint(), error
+            held_revision = max(held_revision, get_revision(model, keys.PUBLISHED))
+        references += list_reachable_objects(model, checkpoint)
     reachable = {OBJECT_PREFIX + reference.object_id for reference in references}
     reachable.update(OBJECT_PREFIX + object_id for object_id in list_owned_object_ids(snapshot))
-    held_revision, expired_holds = term.hold_timer.evaluate_holds(snapshot, time.monotonic())
     unreachable = [
         entry.key
         for entry in snapshot.list(OBJECT_PREFIX)
@@ -101,7 +132,12 @@ async def release_objects(term: Term) -> NextWork:
         await confirm_snapshot(term.network, snapshot)
         await term.commit(Transaction(get_revisions(snapshot, *expired_holds), deletes=deletes))
     await asyncio.sleep(len(reachable) / SCANNED_OBJECTS_PER_SECOND)
-    roots = [*_ROOT_KEYS, keys.VERSIONS, keys.HOLDS, keys.REFERENCE_DELETION, *value_prefixes]
+    if failure:
+        raise failure
+    roots = [*_ROOT_KEYS, keys.VERSIONS, keys.HOLDS, keys.REFERENCE_DELETION, keys.MODELS]
+    # Each watch has a connection, so a named model's other changes wait for the periodic scan.
+    roots += [prefix for prefix in value_prefixes if not keys.MODEL_DATA.startswith(prefix)]
+    roots += [scope_key(name, keys.PUBLISHED) for name in list_model_names(snapshot, False)[1:]]
     return _wait_for_unreachable_objects(term, snapshot, roots, revision)
 
 
@@ -112,11 +148,12 @@ async def _wait_for_unreachable_objects(
 
     A member's first update in a round adds an object and an admission, and needs no scan.
     """
-    ranges = [keys.build_range(p, count_only=True) for p in (OBJECT_PREFIX, keys.ADMISSIONS)]
+    admissions = [scope_key(name, keys.ADMISSIONS) for name in list_model_names(scanned, False)]
+    ranges = [keys.build_range(p, count_only=True) for p in (OBJECT_PREFIX, *admissions)]
     metadata, latest, deadline = term.metadata, scanned, time.monotonic() + RECHECK_SECONDS
 
     def count_other_objects(snapshot: Snapshot) -> int:
-        return snapshot.count(OBJECT_PREFIX) - snapshot.count(keys.ADMISSIONS)
+        return snapshot.count(OBJECT_PREFIX) - sum(map(snapshot.count, admissions))
 
     while count_other_objects(latest) == count_other_objects(scanned):
         timeout = get_seconds_until_tick(_COUNT_INTERVAL_SECONDS)
@@ -163,6 +200,7 @@ class IntentCollector:
     """
 
     term: Term
+    is_other_publishing: Callable[[], bool] = field(default=lambda: False)
     _mark_revision: int = 0
     _mark_seen_at: float = 0.0
 
@@ -181,8 +219,9 @@ class IntentCollector:
         age = max(
             time.time() - decode_json(float, mark.value), time.monotonic() - self._mark_seen_at
         )
-        # This term's own publication may take longer than the timeout, and must be able to finish.
-        if age > _INTENT_TIMEOUT_SECONDS and not self.term.is_publishing:
+        # A publication of any model may take longer than the timeout, and must be able to finish.
+        is_publishing = self.term.is_publishing or self.is_other_publishing()
+        if age > _INTENT_TIMEOUT_SECONDS and not is_publishing:
             abandoned = [entry.key for entry in intents if entry.revision < mark.revision]
             await self.term.commit(
                 Transaction(deletes=[*abandoned, keys.INTENT_MARK][:_MAX_DELETES])

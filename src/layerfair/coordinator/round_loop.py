@@ -30,6 +30,7 @@ from layerfair.coordinator.replacement import publish_replacement
 from layerfair.coordinator.version_average import VersionAverage
 from layerfair.errors import LayerfairError, UnavailableError
 from layerfair.metadata import Snapshot
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys, transitions
 from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.state import RoundStateReader
@@ -77,7 +78,8 @@ class Coordinator:
         self._attempts = attempts
         # A coordinator whose attempts fail resigns, so its successor continues the count.
         reports = term.control.table.get_reports(term.control.server_index).values()
-        predecessor = max(reports, key=lambda report: report.failed_attempt_count)
+        progress = (report.get_progress(term.model_name) for report in reports)
+        predecessor = max(progress, key=lambda item: item.failed_attempt_count)
         self.failed_attempt_count = predecessor.failed_attempt_count
         self.last_attempt_error = predecessor.last_attempt_error
         self._abort_count = 0
@@ -89,9 +91,8 @@ class Coordinator:
         self._precomputer = Precomputer(term, self._create_job)
 
     async def run(self, failures: TaskFailures) -> None:
-        average = VersionAverage(
-            self.term, self._pool, Scratch(self.term.config.data_directory).models
-        )
+        scratch = Scratch(self.term.config.data_directory, self.term.model_name)
+        average = VersionAverage(self.term, self._pool, scratch.models)
 
         async def run_tasks() -> None:
             # They need the whole metadata, in the current format.
@@ -109,8 +110,9 @@ class Coordinator:
 
     async def _advance_rounds(self) -> None:
         term = self.term
-        await bootstrap_deployment(term)
-        await migrate_metadata(term)
+        if term.model_name == DEFAULT_MODEL:
+            await bootstrap_deployment(term)
+            await migrate_metadata(term)
         self._is_loaded.set()
         await get_first_result([self._follow_schedule(), self._detect_hang()])
 

@@ -1,7 +1,7 @@
 """The contract that every metadata backend implements."""
 
 from bisect import bisect_left
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import chain, islice, takewhile
@@ -78,6 +78,21 @@ class Snapshot:
 
     def set_value(self, key: str, value: bytes) -> None:
         self._entries[key] = Entry(key, value, self._entries[key].revision)
+
+    def map_keys(self, find_key: Callable[[Entry], str | None]) -> "Snapshot":
+        """Return a copy with other keys, without the entries for which `find_key` returns None.
+
+        `results` stays the same, so that another server can confirm it.
+        """
+        mapped = Snapshot(self.revision, {})
+        mapped.results = self.results
+        for entry in self._entries.values():
+            if (key := find_key(entry)) is not None:
+                mapped._entries[key] = Entry(key, entry.value, entry.revision)
+        for prefix, count in self._counts.items():
+            if (key := find_key(Entry(prefix, b"", 0))) is not None:
+                mapped._counts[key] = count
+        return mapped
 
     def count(self, prefix: str) -> int:
         return self._counts[prefix] if prefix in self._counts else len(self.list(prefix))

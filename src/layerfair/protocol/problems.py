@@ -14,7 +14,7 @@ ErrorCode: TypeAlias = (
     | Annotated[
         Literal["conflict", "update_id_conflict", "stale_update", "upload_offset_mismatch"], 409
     ]
-    | Annotated[Literal["evaluation_window_closed", "object_lost"], 410]
+    | Annotated[Literal["evaluation_window_closed", "object_lost", "model_retired"], 410]
     | Annotated[Literal["length_required"], 411]
     | Annotated[Literal["model_superseded"], 412]
     | Annotated[Literal["body_too_large"], 413]

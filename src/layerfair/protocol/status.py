@@ -124,6 +124,8 @@ class ReleaseStatus(_Document):
 class Status(_Document):
     """The state of the rounds and of the servers."""
 
+    model_name: str | None = None
+    """Absent for the default model."""
     published_version: int
     digest: str
     """The SHA-256 of the published version's safetensors file."""

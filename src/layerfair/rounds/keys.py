@@ -32,6 +32,8 @@ RELEASE_ARCHIVE = "release-archive"  # Archive, of the reports of old releases
 INTENT_MARK = "intent-mark"  # When it was written. Intents of earlier revisions time out together.
 AUDIT_COUNT = "audit-count"  # The number of the last audit entry
 
+MODELS = "model/"  # models.ModelRecord, by name, except for the default model
+MODEL_DATA = "model-data/"  # The keys of those models, by name. See `models.scope_key`.
 MEMBERS = "member/"  # Member
 CREDENTIALS = "credential-hash/"  # A member's Identity, by credential hash
 NAMED_CREDENTIALS = "credential-hash/named/"  # credentials.NamedCredential, by credential hash

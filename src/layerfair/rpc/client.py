@@ -15,6 +15,7 @@ from aiohttp.connector import Connection
 from layerfair._support.sockets import configure_peer_socket, reset_connection
 from layerfair.config import ServerConfig, format_url
 from layerfair.errors import UnavailableError
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
 from layerfair.rpc.roles import Roles
 from layerfair.rpc.streams import ALPN_PROTOCOL, Buffer, Header, Message, MessageStream, StreamPool
@@ -85,12 +86,13 @@ class PeerClient:
         table: PeerTable,
         port_name: Literal["peer_port", "control_port"],
         schema_version: int | None = None,
+        model_name: str = DEFAULT_MODEL,
     ) -> None:
         self.table = table
         self.server_index = config.server_index
         self._config = config
         self._port_name = port_name
-        self._handshake = Handshake(config, schema_version)
+        self._handshake = Handshake(config, schema_version, model_name)
         self.sockets: WeakSet[socket.socket] = WeakSet()
         tls = create_peer_client_context(config)
         self._sessions = [self._create_session(index, tls) for index in range(table.server_count)]

@@ -12,6 +12,7 @@ from layerfair.deployment_identity import (
     describe_differences,
 )
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.models import DEFAULT_MODEL
 
 # Returns a server's stored identity to any peer of its deployment, even one that does not match.
 IDENTITY_PATH = "/identity"
@@ -20,12 +21,25 @@ MISMATCH_STATUS = 421
 _IDENTITY_HEADER = "Layerfair-Deployment"
 _SCHEMA_HEADER = "Layerfair-Schema-Version"
 _RECIPIENT_HEADER = "Layerfair-Recipient"
+_MODEL_HEADER = "Layerfair-Model"
+
+
+def parse_model_header(headers: Mapping[str, str]) -> tuple[str, int]:
+    """Return the model and schema version of a stage. The latter is 0 for the default model."""
+    model_name, _, schema_version = headers.get(_MODEL_HEADER, f"{DEFAULT_MODEL} 0").partition(" ")
+    return model_name, int(schema_version)
 
 
 class Handshake:
     """Only the stages of a round have a `schema_version`. Other requests suit every schema."""
 
-    def __init__(self, config: ServerConfig, schema_version: int | None) -> None:
+    def __init__(
+        self, config: ServerConfig, schema_version: int | None, model_name: str = DEFAULT_MODEL
+    ) -> None:
+        self._model_headers = {}
+        if model_name != DEFAULT_MODEL:  # The recipient selects that model's state by both values.
+            self._model_headers = {_MODEL_HEADER: f"{model_name} {schema_version}"}
+            schema_version = None
         self._schema_version = "" if schema_version is None else str(schema_version)
         self._server_name = config.address.name
         self._identity = build_server_identity(config)
@@ -35,6 +49,7 @@ class Handshake:
         return self.response_headers | {
             _RECIPIENT_HEADER: recipient_name,
             _SCHEMA_HEADER: self._schema_version,
+            **self._model_headers,
         }
 
     def is_foreign(self, headers: Mapping[str, str]) -> bool:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.status import ProblemCode, ServerProblem
 from layerfair.rpc.lag import Resource, Traffic
 
@@ -21,6 +22,16 @@ class Ranks:
 
 
 @dataclass(frozen=True)
+class ModelProgress:
+    """The fields of `ServerHealth` that describe the default model, for another model."""
+
+    round_age: tuple[int, float] = (-1, 0.0)
+    version_age: tuple[int, float] = (-1, 0.0)
+    failed_attempt_count: int = 0
+    last_attempt_error: str = ""
+
+
+@dataclass(frozen=True)
 class ServerHealth:
     """The content of a server's heartbeat."""
 
@@ -33,6 +44,7 @@ class ServerHealth:
     has_unverified_shards: bool = False
     """It has not verified every shard since its start, or since it last found damage."""
     free_disk_bytes: int = 0
+    memory_bytes: int = 0
     metadata_bytes: int = 0
     problems: tuple[ServerProblem, ...] = ()
     disk_latency_seconds: float = 0.0
@@ -94,6 +106,15 @@ class ServerHealth:
     is_publishing: bool = False
     failed_attempt_count: int = 0
     last_attempt_error: str = ""
+
+    named_models: dict[str, ModelProgress] = field(default_factory=dict)
+
+    def get_progress(self, model_name: str = DEFAULT_MODEL) -> ModelProgress:
+        if model_name == DEFAULT_MODEL:
+            return ModelProgress(
+                self.round_age, self.version_age, self.failed_attempt_count, self.last_attempt_error
+            )
+        return self.named_models.get(model_name, ModelProgress())
 
     @property
     def has_all_shards(self) -> bool:

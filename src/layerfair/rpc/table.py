@@ -27,8 +27,9 @@ from layerfair.rpc.reports import ServerHealth
 from layerfair.rpc.roles import Reports, Roles, assign_roles
 
 _MAX_DETAIL_CHARACTERS = 500
-# Holds one problem of every code, even if JSON escapes each character to 6 bytes.
-_MAX_HEALTH_BYTES = 64 * 1024
+# Holds one problem of every code and one error of every model, even
+# if JSON escapes each character to 6 bytes.
+_MAX_HEALTH_BYTES = 128 * 1024
 
 
 class ProbeRequest(IntEnum):
@@ -63,6 +64,8 @@ class PeerTable:
         self.metadata_condition = RawValue(MetadataCondition)
         # Set by any process that finds a corrupt shard and cannot mark it, as on a full disk.
         self.has_unmarked_damage = RawValue(ctypes.c_bool)
+        # The disk space that the rounds of all models but the default one need together.
+        self.named_round_bytes = RawValue(ctypes.c_int64)
         self.overload_factor = RawValue(ctypes.c_double, 1)
         share_overload_factor(self.overload_factor)
         # Each process caches the decoded rows with their write counts, and the latest roles.
@@ -111,9 +114,13 @@ class PeerTable:
             for problem in health.problems
         )
         error = health.last_attempt_error[:_MAX_DETAIL_CHARACTERS]
+        models = {
+            name: replace(item, last_attempt_error=item.last_attempt_error[:_MAX_DETAIL_CHARACTERS])
+            for name, item in health.named_models.items()
+        }
         row = self._rows[server_index]
         row.buffers[(row.write_count + 1) % 2].value = encode_json(
-            replace(health, problems=problems, last_attempt_error=error)
+            replace(health, problems=problems, last_attempt_error=error, named_models=models)
         )
         row.write_count += 1
         self._decoded[server_index] = row.write_count, health

@@ -24,7 +24,7 @@ from layerfair.server.listener import start_listener
 from layerfair.server.metadata_forwarding import create_merging_routes
 from layerfair.server.metadata_monitor import MetadataMonitor
 from layerfair.server.model_context import ModelContext
-from layerfair.server.model_tasks import ModelTasks
+from layerfair.server.model_group import ModelGroup
 from layerfair.server.seal_sender import seal_old_servers
 from layerfair.server.storage_tasks import StorageTasks
 from layerfair.tls.contexts import create_peer_server_context, describe_certificate_problem
@@ -40,11 +40,11 @@ class ControlPlane:
         self._context = context
         self._node = node = context.node
         task_failures = TaskFailures()
-        self._model = ModelTasks(context, pool, task_failures)
-        self._storage = StorageTasks(node, self._model, task_failures)
-        self._min_coordinator_bytes = node.reserved_bytes + get_candidate_bytes(context.schema)
+        self._models = ModelGroup(context, pool, task_failures)
+        self._storage = StorageTasks(node, self._models, task_failures)
+        self._candidate_bytes = get_candidate_bytes(context.schema)
         self._election = Election(
-            node.config.server_index, node.metadata, node.table, self._model.coordinate_rounds
+            node.config.server_index, node.metadata, node.table, self._models.coordinate_rounds
         )
         self._health = HealthMonitor(
             node,
@@ -62,13 +62,11 @@ class ControlPlane:
         )
 
     async def start_listening(self) -> asyncio.Task[None]:
-        config, model = self._node.config, self._model
+        config = self._node.config
         routes = [*self._publisher.create_routes(), self._links.create_route()]
         routes += create_merging_routes(self._node)
         return await start_listener(
-            create_control_application(
-                self._context, model.grams, model.models, model.stages, routes
-            ),
+            create_control_application(self._context, self._models.find_stage_routes, routes),
             config.listen_host,
             config.address.control_port,
             create_peer_server_context(config),
@@ -106,7 +104,7 @@ class ControlPlane:
             repeat_forever(self._run_election, 0),
             repeat_forever(self._load_backup, _MAINTENANCE_SECONDS),
             seal_old_servers(self._node),
-            self._model.run(),
+            self._models.run(),
             self._storage.run(),
         ]
         try:
@@ -115,7 +113,7 @@ class ControlPlane:
             self._election.resign()
 
     async def close(self) -> None:
-        await self._model.close()
+        await self._models.close()
         await self._heartbeats.close()
 
     async def _run_election(self) -> None:
@@ -131,7 +129,9 @@ class ControlPlane:
         is_confirmed = self._identity.stored_identity and self._election.is_deployment_initialized
         previous = table.get_health(own_index)
         # The free space is 0 until the first probe, and `disk_full` covers a real 0.
-        is_too_full = 0 < previous.free_disk_bytes < self._min_coordinator_bytes
+        is_too_full = (
+            0 < previous.free_disk_bytes < self._node.reserved_bytes + self._candidate_bytes
+        )
         report = replace(
             previous,
             is_too_full_to_coordinate=is_too_full or previous.has_problem("disk_full"),
@@ -141,7 +141,7 @@ class ControlPlane:
             is_metadata_slow=monitor.is_slow(),
             leader_index=monitor.leader_index,
         )
-        report = self._model.complete_report(self._links.complete_report(report))
+        report = self._models.complete_report(self._links.complete_report(report))
         report = self._health.complete_report(report)
         if detail := describe_certificate_problem(self._node.config):
             problem = ServerProblem(code="unreachable", detail=detail)

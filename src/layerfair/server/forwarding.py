@@ -20,6 +20,7 @@ from layerfair.admin_actions.moves import check_outcome
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.protocol.kit import hash_credential
+from layerfair.protocol.models import remove_model_prefix
 from layerfair.protocol.moves import FORWARDED_HEADER, REVOKED_SERIALS_HEADER, SERVERS_HEADER, Move
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import list_named_credentials
@@ -206,7 +207,8 @@ class _Forwarder:
     async def _relay_response(
         self, request: web.Request, upstream: aiohttp.ClientResponse
     ) -> web.StreamResponse:
-        if (request.method, request.path, upstream.status) == ("GET", "/v1/status", 200):
+        path = remove_model_prefix(request.path)
+        if (request.method, path, upstream.status) == ("GET", "/v1/status", 200):
             return web.json_response(self._extend_status(await upstream.json()))
         headers = _filter_headers(upstream.headers)
         response = web.StreamResponse(status=upstream.status, headers=headers)

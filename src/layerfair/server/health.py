@@ -11,6 +11,7 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 
+from layerfair._support.memory import get_usable_memory_bytes
 from layerfair._support.task_failures import TaskFailures
 from layerfair._support.text import format_duration
 from layerfair.errors import UnavailableError
@@ -55,6 +56,7 @@ class HealthMonitor:
     _disk_latency_seconds: float = 0.0
     _free_disk_bytes: int = 0
     _directory_error: OSError | None = None
+    _memory_bytes: int = field(default_factory=get_usable_memory_bytes)
     _metadata_bytes: int = 0
     _is_metadata_responding: bool = False
     _has_been_ready: bool = False
@@ -126,6 +128,7 @@ class HealthMonitor:
             has_unverified_shards=self.maintainer.has_unverified_shards,
             # Figures are rounded, since every peer must decode a report that has changed.
             free_disk_bytes=self._free_disk_bytes - self._free_disk_bytes % 2**20,
+            memory_bytes=self._memory_bytes,
             metadata_bytes=self._metadata_bytes,
             disk_latency_seconds=round(self._disk_latency_seconds, 2),
             problems=self._list_problems(),

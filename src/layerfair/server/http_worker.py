@@ -22,6 +22,7 @@ from layerfair.server.api import (
     downloads,
     final_seal,
     metrics,
+    models,
     move_target,
     openapi,
     releases,
@@ -37,6 +38,7 @@ from layerfair.server.api.congestion import (
     refuse_while_congested,
 )
 from layerfair.server.api.member_limits import MemberLimiter, allocate_buckets
+from layerfair.server.api.model_selection import list_model_routes, select_model
 from layerfair.server.api.parsing import MAX_JSON_BYTES
 from layerfair.server.api.peer_routes import create_peer_application
 from layerfair.server.api.problems import report_problems
@@ -46,7 +48,7 @@ from layerfair.server.api.request_counters import (
     allocate_counters,
     count_requests,
 )
-from layerfair.server.api.served_model import SERVED_MODEL, ServedModel
+from layerfair.server.api.served_model import SERVED_MODELS, ServedModels
 from layerfair.server.listener import start_listener
 from layerfair.server.metadata_forwarding import forward_metadata_requests
 from layerfair.server.model_context import ModelContext, open_model_context
@@ -69,6 +71,7 @@ API_MODULES = (
     admin_backups,
     admin_model,
     admin_moves,
+    models,
     metrics,
     openapi,
 )
@@ -101,13 +104,14 @@ def create_api_application(
             activation.refuse_while_empty,
             refuse_while_congested,
             control_access,
+            select_model,
         ],
         client_max_size=MAX_JSON_BYTES,
     )
     # Updates smaller than a batch get more slots, which keeps the bytes in flight the same.
     batch_ratio = max(1, _MIN_SLOT_BYTES // get_row_size(context.schema, "int4"))
     application[NODE] = node = context.node
-    application[SERVED_MODEL] = ServedModel(context)
+    application[SERVED_MODELS] = ServedModels(context)
     application[MEMBER_CONNECTIONS] = MemberConnections(node)
     application[COUNTERS] = RequestCounters(memory.counters, worker_index)
     application[LIMITER] = MemberLimiter(node.config.limits, memory.buckets, node.scratch.root)
@@ -116,6 +120,7 @@ def create_api_application(
     application[downloads.SEND_LOCK] = asyncio.Lock()
     for module in (*API_MODULES, activation, move_target, final_seal, dashboard):
         application.add_routes(module.routes)
+    application.add_routes(list_model_routes(r for m in API_MODULES for r in m.routes))
     return application
 
 
@@ -158,7 +163,7 @@ async def serve_http(
         await parent.receive()  # Until it is killed. The parent would log an exit as a crash.
         return
     await parent.send(None)
-    refusals = application[SERVED_MODEL].refusals
+    refusals = application[SERVED_MODELS].default.refusals
     await gather_or_cancel(
         [
             reload_certificates(config),

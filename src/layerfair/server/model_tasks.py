@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from dataclasses import replace
 
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever, run_until_failure
@@ -18,12 +19,26 @@ from layerfair.rounds import keys
 from layerfair.rounds.records import Published, find_record
 from layerfair.rounds.releases.records import get_releases
 from layerfair.rpc import PeerClient, ServerHealth
+from layerfair.rpc.roles import Roles
+from layerfair.server.api.peer_routes import StageRoutes
 from layerfair.server.model_context import ModelContext
 from layerfair.server.stand_in_worker import supervise_stand_in_worker
 from layerfair.storage.catalog import OBJECT_PREFIX
 from layerfair.storage.reader import ObjectLostError
 
 _RETRY_SECONDS = 0.2
+# Beside other models, a model's failures cause elections only up to this many attempts. A fault of
+# the coordinator's server has then been avoided, so the cause is in the model.
+_MAX_RESIGNING_ATTEMPT_COUNT = 10
+
+
+class _StageClient(PeerClient):
+    """Chooses a round's servers by the failures of its own model."""
+
+    get_own_report: Callable[[], ServerHealth | None]
+
+    def get_roles(self) -> Roles:
+        return self.table.get_roles(self.server_index, self.get_own_report())
 
 
 class ModelTasks:
@@ -34,20 +49,32 @@ class ModelTasks:
         self._context = context
         self._pool = pool
         self._task_failures = task_failures
-        self._control = PeerClient(node.config, node.table, "control_port", context.schema_version)
+        self.is_alone = True
+        """Whether no other model is active. The server's report then has this one's failures."""
+        self._control = _StageClient(
+            node.config, node.table, "control_port", context.schema_version, context.name
+        )
+        self._control.get_own_report = self._get_own_report
         self.grams = GramService(schema, node.config.server_index, self._control, pool)
         self.models = ModelService(schema, node.network, node.scratch, pool)
         self.stages = RunningStages()
+        self.routes = StageRoutes(context, self.grams, self.models, self.stages)
         self._attempts = AttemptHistory(node.config.server_index)
         self._ages = EventAges()
         self._coordinator: Coordinator | None = None
 
+    @property
+    def context(self) -> ModelContext:
+        return self._context
+
     async def run(self) -> None:
-        index_archive = self._task_failures.track_task("indexing the archive", self._index_archive)
         await gather_or_cancel(
-            repeat_forever(step, _RETRY_SECONDS)
-            for step in (index_archive, self._cache_published_model)
+            [self.follow_archive(), repeat_forever(self._cache_published_model, _RETRY_SECONDS)]
         )
+
+    async def follow_archive(self) -> None:
+        index_archive = self._task_failures.track_task("indexing the archive", self._index_archive)
+        await repeat_forever(index_archive, _RETRY_SECONDS)
 
     async def close(self) -> None:
         self.grams.cancel_prefetch()
@@ -79,7 +106,8 @@ class ModelTasks:
     def complete_report(self, report: ServerHealth) -> ServerHealth:
         """Add the state of the model's rounds to `report`."""
         table, coordinator = self._context.node.table, self._coordinator
-        self._ages.adopt_reports(map(table.get_health, table.list_up()))
+        name = self._context.name
+        self._ages.adopt_reports(table.get_health(i).get_progress(name) for i in table.list_up())
         return replace(
             report,
             failed_links=self._attempts.list_failed_links(time.monotonic()),
@@ -89,6 +117,24 @@ class ModelTasks:
             failed_attempt_count=coordinator.failed_attempt_count if coordinator else 0,
             last_attempt_error=coordinator.last_attempt_error if coordinator else "",
             is_publishing=bool(coordinator and coordinator.term.is_publishing),
+        )
+
+    def should_resign(self) -> bool:
+        """Return whether another coordinator may succeed where this one fails."""
+        own_index, coordinator = self._control.server_index, self._coordinator
+        is_suspect = (own_index, own_index) in self._attempts.list_failed_links(time.monotonic())
+        count = coordinator.failed_attempt_count if coordinator else 0
+        return is_suspect and count <= _MAX_RESIGNING_ATTEMPT_COUNT
+
+    def _get_own_report(self) -> ServerHealth | None:
+        if self.is_alone:
+            return None
+        own_index, coordinator = self._control.server_index, self._coordinator
+        links = self._attempts.list_failed_links(time.monotonic())
+        return replace(
+            self._control.table.get_health(own_index),
+            failed_links=tuple(link for link in links if link != (own_index, own_index)),
+            failed_attempt_count=coordinator.failed_attempt_count if coordinator else 0,
         )
 
     async def scrub_archive_index(self) -> None:

@@ -19,11 +19,20 @@ class Node:
     metadata: SealableStore
     network: ShardNetwork
     scratch: Scratch
-    reserved_bytes: int
-    """The disk space that uploads and repairs leave free for rounds."""
+    default_reserved_bytes: int
+    """`reserved_bytes` without the named models."""
+
+    @property
+    def reserved_bytes(self) -> int:
+        """The disk space that uploads and repairs leave free for the rounds of all models."""
+        return self.default_reserved_bytes + int(self.table.named_round_bytes.value)
 
 
 NODE = web.AppKey("node", Node)
+
+
+def open_metadata(config: ServerConfig, network: ShardNetwork) -> SealableStore:
+    return SealableStore(open_metadata_store(config, network.table.metadata_condition), network)
 
 
 def open_node(config: ServerConfig, table: PeerTable, reserved_bytes: int) -> Node:
@@ -31,8 +40,8 @@ def open_node(config: ServerConfig, table: PeerTable, reserved_bytes: int) -> No
     return Node(
         config=config,
         table=table,
-        metadata=SealableStore(open_metadata_store(config, table.metadata_condition), network),
+        metadata=open_metadata(config, network),
         network=network,
         scratch=Scratch(config.data_directory),
-        reserved_bytes=reserved_bytes,
+        default_reserved_bytes=reserved_bytes,
     )

@@ -16,8 +16,10 @@ from layerfair.coordinator.stand_ins import find_worker_obstacle
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import RECHECK_SECONDS
 from layerfair.processes.supervision import SupervisedWorker
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.stand_in import StandInSummary
 from layerfair.protocol.stand_in_tasks import StandInResult, StandInTask
+from layerfair.rounds.model_store import open_model_store
 from layerfair.rounds.records import Published
 from layerfair.rpc import PeerTable
 from layerfair.server import stand_in_store
@@ -45,9 +47,10 @@ async def supervise_stand_in_worker(context: ModelContext) -> None:
         _serve_tasks,
         node.config,
         node.table,
-        node.reserved_bytes,
+        node.default_reserved_bytes,
         context.schema,
         context.schema_version,
+        model_name=context.name,
     )
     worker = SupervisedWorker(
         "the stand-in worker", node.config, serve, Channel.receive, _MAX_BLOCKED_CPU_SECONDS
@@ -67,8 +70,11 @@ async def _serve_tasks(
     schema: ModelSchema,
     schema_version: int,
     parent: Channel,
+    model_name: str = DEFAULT_MODEL,
 ) -> None:
-    context = open_model_context(open_node(config, table, reserved_bytes), schema, schema_version)
+    node = open_node(config, table, reserved_bytes)
+    store = open_model_store(node.metadata, model_name)
+    context = open_model_context(node, schema, schema_version, store)
     solver = await asyncio.to_thread(_create_solver, config)
 
     async def complete_tasks() -> None:

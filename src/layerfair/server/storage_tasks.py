@@ -7,7 +7,7 @@ from contextlib import suppress
 from layerfair._support.concurrency import gather_or_cancel, get_seconds_until_tick, repeat_forever
 from layerfair._support.task_failures import TaskFailures
 from layerfair.compute.row_objects import get_row_encoding
-from layerfair.server.model_tasks import ModelTasks
+from layerfair.server.model_group import ModelGroup
 from layerfair.server.node import Node
 from layerfair.server.spool import delete_expired_uploads, evict_partial_uploads
 from layerfair.storage.catalog import SCANNED_OBJECTS_PER_SECOND
@@ -22,10 +22,10 @@ _MAX_COMPLETE_PAUSE_SECONDS = 10.0
 
 
 class StorageTasks:
-    def __init__(self, node: Node, model: ModelTasks, task_failures: TaskFailures) -> None:
+    def __init__(self, node: Node, models: ModelGroup, task_failures: TaskFailures) -> None:
         self._node = node
-        self._model = model
-        self._scrubber = ShardScrubber(node.network, task_failures, model.stages.is_running)
+        self._models = models
+        self._scrubber = ShardScrubber(node.network, task_failures, models.is_stage_running)
         self.maintainer = ShardMaintainer(
             node.network,
             node.metadata,
@@ -51,6 +51,7 @@ class StorageTasks:
 
     async def _delete_partial_uploads(self) -> None:
         uploads = self._node.scratch.uploads
+        self.maintainer.reserved_bytes = self._node.reserved_bytes  # It follows the models.
 
         def delete_uploads() -> None:
             delete_expired_uploads(uploads)
@@ -61,7 +62,7 @@ class StorageTasks:
     async def _collect_garbage(self) -> None:
         maintainer, table = self.maintainer, self._node.table
         # A job keeps its owners, so it needs its fetched tiles after an absent server has returned.
-        are_all_complete = not self._model.grams.is_using_saved_tiles() and all(
+        are_all_complete = not self._models.is_using_saved_tiles() and all(
             table.is_up(index) and table.get_health(index).is_complete
             for index in range(table.server_count)
         )
@@ -93,10 +94,10 @@ class StorageTasks:
         if scrubber.has_unverified_shards(objects := self.maintainer.objects):
             await scrubber.verify_shards(objects)
             if not scrubber.has_unverified_shards(objects):
-                await self._model.scrub_archive_index()
+                await self._models.scrub_archive_indexes()
 
     async def _scrub_if_due(self) -> None:
         if time.monotonic() - self._scrubbed_at >= self._node.config.limits.scrub_interval_seconds:
             await self._scrubber.scrub_shards(self.maintainer.objects)
-            await self._model.scrub_archive_index()
+            await self._models.scrub_archive_indexes()
             self._scrubbed_at = time.monotonic()

@@ -7,7 +7,6 @@ from typing import NoReturn
 
 from layerfair._support.channel import Channel
 from layerfair._support.concurrency import run_until_failure
-from layerfair._support.cpus import count_usable_cpus
 from layerfair._support.serialization import decode_json
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.compute.worker import WorkerPool
@@ -19,28 +18,15 @@ from layerfair.server.http_worker import SharedMemory, serve_http
 from layerfair.server.identity_checks import ModelReplacedError
 from layerfair.server.model_context import open_model_context
 from layerfair.server.node import open_node
+from layerfair.server.worker_counts import choose_compute_worker_count, choose_http_worker_count
 from layerfair.storage.scratch import Scratch
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.schema_migration import split_buffer_layers
 
 logger = logging.getLogger(__name__)
 
-_MAX_HTTP_WORKERS = 8
-_MAX_COMPUTE_WORKERS = 32
-# A smaller share of the model does not repay a further process.
-_MIN_WORKER_VALUES = 16384
 # No request handler computes nearly this long without returning to the event loop.
 _MAX_HANDLER_CPU_SECONDS = 30.0
-
-
-def _choose_worker_counts(config: ServerConfig, schema: ModelSchema) -> tuple[int, int]:
-    """Return the numbers of HTTP workers and of compute workers."""
-    cpu_count = min(config.cpu_count or count_usable_cpus(), count_usable_cpus())
-    useful_count = max(2, schema.coordinate_count // (len(config.servers) * _MIN_WORKER_VALUES))
-    return (
-        config.http_worker_count or min(_MAX_HTTP_WORKERS, max(1, cpu_count // 2)),
-        config.compute_worker_count or min(_MAX_COMPUTE_WORKERS, cpu_count, useful_count),
-    )
 
 
 async def serve_each_schema(config: ServerConfig, table: PeerTable) -> NoReturn:
@@ -61,9 +47,9 @@ async def _serve_schema(
 ) -> None:
     """Run the workers and the control plane, for all of which the schema is constant."""
     Scratch(config.data_directory).reset()
-    http_count, compute_count = _choose_worker_counts(config, schema)
+    http_count = choose_http_worker_count(config)
     node = open_node(config, table, get_reserved_bytes(config, schema))
-    pool = WorkerPool(config, schema, table, compute_count)
+    pool = WorkerPool(config, schema, table, choose_compute_worker_count(config, schema))
     started = [asyncio.Event() for _ in range(http_count)]
     memory = SharedMemory(http_count)
     http_workers = [

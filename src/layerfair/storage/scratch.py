@@ -7,20 +7,28 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.storage.model_cache import ModelCache
 
 
 @dataclass(frozen=True)
 class Scratch:
     data_directory: Path
+    model_name: str = DEFAULT_MODEL
+    """The models share `uploads` and `tiles`. Each has its own other directories."""
 
     @property
     def root(self) -> Path:
         return self.data_directory / "scratch"
 
     @property
+    def _model_root(self) -> Path:
+        is_default = self.model_name == DEFAULT_MODEL
+        return self.root if is_default else self.root / f"model-{self.model_name}"
+
+    @property
     def models(self) -> ModelCache:
-        return ModelCache(self.root / "models")
+        return ModelCache(self._model_root / "models")
 
     @property
     def uploads(self) -> Path:
@@ -28,7 +36,7 @@ class Scratch:
 
     @property
     def finished_uploads(self) -> Path:
-        return self.root / "finished-uploads"
+        return self._model_root / "finished-uploads"
 
     @property
     def tiles(self) -> Path:
@@ -37,7 +45,7 @@ class Scratch:
 
     @property
     def jobs(self) -> Path:
-        return self.root / "jobs"
+        return self._model_root / "jobs"
 
     def delete_decoded_except(self, object_ids: Container[str]) -> None:
         for path in list(self.tiles.iterdir()):
@@ -48,10 +56,19 @@ class Scratch:
     def _directories(self) -> tuple[Path, ...]:
         return (self.models.directory, self.uploads, self.finished_uploads, self.tiles, self.jobs)
 
+    def create_directories(self) -> None:
+        for directory in (self.root, self._model_root, *self._directories):
+            directory.mkdir(0o700, exist_ok=True)
+
+    def delete_model_files(self) -> None:
+        for directory in (self.models.directory, self.finished_uploads, self.jobs):
+            for path in list(directory.glob("*")):
+                path.unlink(missing_ok=True)
+
     def probe_directories(self) -> None:
         """Create those that are missing, and raise OSError unless a file can be created in each."""
+        self.create_directories()
         for directory in (self.root, *self._directories):
-            directory.mkdir(0o700, exist_ok=True)
             tempfile.TemporaryFile(dir=directory, buffering=0).close()
 
     def reset(self) -> None:

@@ -16,10 +16,11 @@ _REPORT_TIMEOUT_SECONDS = 10.0
 def warn_of_lost_tensors(
     kit_directory: str | PathLike[str],
     state_directory: str | PathLike[str] | None,
+    model_name: str,
     unsaved_names: Collection[str],
 ) -> None:
     """Log a warning, unless the latest report shows that the member has never taken part."""
-    with Client(kit_directory, state_directory=state_directory) as client:
+    with Client(kit_directory, state_directory=state_directory, model_name=model_name) as client:
         with suppress(LayerfairError):
             report = client.get_report(timeout=_REPORT_TIMEOUT_SECONDS)
             entry = report["members"].get(client.member_id, {}) if report else {}

@@ -18,6 +18,7 @@ from layerfair.client.update_builder import Arrays
 from layerfair.client.version_tensors import find_undiscarded_tensors, record_applied_updates
 from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.evaluation import Evaluation
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.tensors import Weights
 from layerfair.torch.distributed import DistributedModel
 from layerfair.torch.input_sampler import InputSampler
@@ -122,7 +123,10 @@ def _generate_rounds(
         raise ValueError(
             f'initial_local_tensors must be "published" or "module", received {initial_source!r}'
         )
-    state_directory = find_state_directory(kit_directory, options.get("state_directory"))
+    model_name = options.get("model_name", DEFAULT_MODEL)
+    state_directory = find_state_directory(
+        kit_directory, options.get("state_directory"), model_name
+    )
     state = ModuleState(model, local_tensors, state_directory)
     run_loop = partial(iterate_versions, kit_directory, **options)
     local_model: TorchModel
@@ -140,7 +144,7 @@ def _generate_rounds(
         local_model.sampler = InputSampler(model)
     local_model.starts_from_published = initial_source == "published"
     local_model.on_unsaved_tensors = partial(
-        warn_of_lost_tensors, kit_directory, options.get("state_directory")
+        warn_of_lost_tensors, kit_directory, options.get("state_directory"), model_name
     )
     for version in versions:
         has_new_iteration.clear()
@@ -163,6 +167,7 @@ def load_released_model(
     *,
     local_tensors: Sequence[str] = (),
     state_directory: str | PathLike[str] | None = None,
+    model_name: str = DEFAULT_MODEL,
 ) -> int:
     """Load the current release and return its number, or raise NoReleaseError before the first.
 
@@ -170,7 +175,7 @@ def load_released_model(
     their latest values.
     """
     get_remaining_seconds = _start_timer(timeout)
-    with Client(kit_directory, state_directory=state_directory) as client:
+    with Client(kit_directory, state_directory=state_directory, model_name=model_name) as client:
         release, directory = client.fetch_release(timeout), client.transport.state_directory
         if release is None:
             raise NoReleaseError(
@@ -204,10 +209,11 @@ def load_latest_model(
     *,
     local_tensors: Sequence[str] = (),
     state_directory: str | PathLike[str] | None = None,
+    model_name: str = DEFAULT_MODEL,
 ) -> int:
     """Load the latest published weights and the saved `local_tensors`, and return the version."""
     get_remaining_seconds = _start_timer(timeout)
-    with Client(kit_directory, state_directory=state_directory) as client:
+    with Client(kit_directory, state_directory=state_directory, model_name=model_name) as client:
         state = ModuleState(model, local_tensors, client.transport.state_directory)
         latest = client.fetch_model(timeout=timeout)
         earlier = _find_reverted_tensors(client, state, latest.version, get_remaining_seconds)
@@ -240,10 +246,11 @@ def load_best_model(
     model: nn.Module,
     *,
     state_directory: str | PathLike[str] | None = None,
+    model_name: str = DEFAULT_MODEL,
 ) -> int:
     """Load the version that `keep_best_of` kept, with its local tensors, and return its number."""
-    best = load_best_version(kit_directory, state_directory)
-    state = ModuleState(model, (), find_state_directory(kit_directory, state_directory))
+    best = load_best_version(kit_directory, state_directory, model_name)
+    state = ModuleState(model, (), find_state_directory(kit_directory, state_directory, model_name))
     state.local_names = state.find_resized_buffers(best.weights)
     resized = {name: best.weights[name] for name in state.local_names}
     if state.find_resized_buffers(state.select_loadable_weights(resized)) != resized.keys():

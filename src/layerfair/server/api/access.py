@@ -15,6 +15,7 @@ from layerfair.errors import (
 )
 from layerfair.protocol.credentials import CredentialRole
 from layerfair.protocol.kit import hash_credential
+from layerfair.protocol.models import remove_model_prefix
 from layerfair.protocol.stand_in_tasks import REFERENCES_PATH, RESULT_PATH, TASK_PATH
 from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.final_seal import FinalSealError
@@ -38,6 +39,7 @@ _RESTRICTED_ROUTES: dict[CredentialRole, set[str]] = {
     "auditor": {
         "GET /metrics",
         "GET /v1/status",
+        "GET /v1/models",
         "GET /v1/reports/{round_number}",
         "GET /v1/report-summaries",
         "GET /v1/releases",
@@ -88,7 +90,8 @@ async def control_access(request: web.Request, handler: Handler) -> web.StreamRe
             await confirm_caller(request)
         mark_authenticated(request.transport)
         if route.resource:
-            _check_permission(request[CALLER], request.method, route.resource.canonical)
+            path = remove_model_prefix(route.resource.canonical)
+            _check_permission(request[CALLER], request.method, path)
         recheck = asyncio.create_task(_abort_response_when_revoked(request, credential_hash))
         try:
             return await handler(request)

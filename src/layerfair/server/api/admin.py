@@ -80,19 +80,19 @@ def parse_token(name: str, text: str) -> str:
     return text
 
 
-def _parse_origin(request: web.Request) -> Origin:
+def parse_origin(request: web.Request) -> Origin:
     request_id = parse_token("request_id", request.query.get("request_id", uuid.uuid4().hex))
     return get_origin(request, request_id)
 
 
 async def _apply_action(request: web.Request, action: Action) -> web.Response:
     """Apply an action on the members or credentials, which belong to no model."""
-    await apply_action(request.app[NODE].metadata, action, _parse_origin(request))
+    await apply_action(request.app[NODE].metadata, action, parse_origin(request))
     return web.Response(status=204)
 
 
 async def _apply_model_action(request: web.Request, action: Action) -> web.Response:
-    await apply_action(get_model_context(request).metadata, action, _parse_origin(request))
+    await apply_action(get_model_context(request).metadata, action, parse_origin(request))
     return web.Response(status=204)
 
 
@@ -350,7 +350,7 @@ async def add_release(request: web.Request) -> web.Response:
         create_action = partial(release_candidate, body.candidate)
     else:
         raise RequestError("invalid_request", "the body needs either version or candidate")
-    await _apply_release_action(context, create_action, origin := _parse_origin(request))
+    await _apply_release_action(context, create_action, origin := parse_origin(request))
     return web.json_response(
         (await read_request_entry(context.metadata, origin.request_id)).details
     )
@@ -380,7 +380,7 @@ async def request_rollback(request: web.Request) -> web.Response:
         )
     body = await _read_body(request, documents.Rollback)
     create_action = partial(round_control.request_rollback, body.version)
-    await _apply_release_action(get_model_context(request), create_action, _parse_origin(request))
+    await _apply_release_action(get_model_context(request), create_action, parse_origin(request))
     return web.Response(status=204)
 
 
@@ -392,7 +392,7 @@ async def reject_round(request: web.Request) -> web.Response:
 
 @routes.post("/v1/admin/servers/{server_name}/generations")
 async def post_generation(request: web.Request) -> web.Response:
-    node, origin = request.app[NODE], _parse_origin(request)
+    node, origin = request.app[NODE], parse_origin(request)
     name, serial = request.match_info["server_name"], request.query.get("serial", "")
     generations = {server.name: server.generation for server in node.config.servers}
     if name not in generations:

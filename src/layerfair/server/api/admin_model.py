@@ -3,9 +3,11 @@
 import asyncio
 import os
 import tempfile
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 from dataclasses import asdict
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from aiohttp import web
@@ -35,7 +37,7 @@ from layerfair.storage.catalog import declare_intent
 from layerfair.storage.layout import StoredModel, create_reference
 from layerfair.storage.writer import create_memory_source, write_object
 
-_OPTIONS_HEADER = "Layerfair-Model-Options"
+OPTIONS_HEADER = "Layerfair-Model-Options"
 routes = web.RouteTableDef()
 
 
@@ -44,38 +46,46 @@ async def replace_model(request: web.Request) -> web.Response:
     context = get_model_context(request)
     origin = get_origin(request, parse_token("request_id", request.query.get("request_id", "")))
     try:
-        options = decode_json(ModelOptions, request.headers.get(_OPTIONS_HEADER, "{}").encode())
+        options = decode_json(ModelOptions, request.headers.get(OPTIONS_HEADER, "{}").encode())
     except ValueError:
         raise RequestError(
             "invalid_request",
-            f"{_OPTIONS_HEADER} must be a JSON object with any of layers, buffers and frozen",
+            f"{OPTIONS_HEADER} must be a JSON object with any of layers, buffers and frozen",
         ) from None
-    with tempfile.TemporaryDirectory(dir=context.node.scratch.root) as directory:
-        upload_path = Path(directory, "upload")
-        # The copy in the published layout has no checksum yet, so it is kept off the disk.
-        with upload_path.open("w+b") as file, open(os.memfd_create("model"), "rb") as copy:
-            spool = await _receive_file(request, file.fileno())
-            path = Path(f"/proc/self/fd/{copy.fileno()}")
-            await _store_model(context, upload_path, path, spool, options, origin)
+    # A smaller model may be the way out of a disk that is too small for the current one.
+    estimate = estimate_reserved_bytes(context.node.config, request.content_length or 0)
+    async with receive_model_file(request, min(context.node.reserved_bytes, estimate)) as upload:
+        await _store_model(context, *upload, options, origin)
     return web.json_response(
         (await read_request_entry(context.metadata, origin.request_id)).details
     )
 
 
-async def _receive_file(request: web.Request, descriptor: int) -> Spool:
+class ModelUpload(NamedTuple):
+    received_path: Path
+    imported_path: Path
+    """For the copy in the published layout. It has no checksum yet, so it is kept off the disk."""
+    spool: Spool
+
+
+@asynccontextmanager
+async def receive_model_file(
+    request: web.Request, reserved_bytes: int
+) -> AsyncIterator[ModelUpload]:
     node, size = request.app[NODE], request.content_length
     if size is None:
         raise RequestError("length_required", "an upload needs a Content-Length header")
-    # A smaller model may be the way out of a disk that is too small for the current one.
-    reserved_bytes = min(node.reserved_bytes, estimate_reserved_bytes(node.config, size))
     # The upload, and this server's shard.
     if node.network.local.get_free_bytes() < reserved_bytes + 2 * size:
         raise RequestError(
             "insufficient_storage", f"{node.config.address.name} lacks disk space for the model"
         )
-    spool = Spool(descriptor, request.content, 0, size, reserved_bytes)
-    await spool.receive_until(size)
-    return spool
+    with tempfile.TemporaryDirectory(dir=node.scratch.root) as directory:
+        path = Path(directory, "upload")
+        with path.open("w+b") as file, open(os.memfd_create("model"), "rb") as copy:
+            spool = Spool(file.fileno(), request.content, 0, size, reserved_bytes)
+            await spool.receive_until(size)
+            yield ModelUpload(path, Path(f"/proc/self/fd/{copy.fileno()}"), spool)
 
 
 async def _store_model(

@@ -14,6 +14,7 @@ from aiohttp.typedefs import Handler
 from layerfair._support.concurrency import sleep_until_tick
 from layerfair._support.sockets import reset_connection
 from layerfair.errors import UnavailableError
+from layerfair.protocol.models import remove_model_prefix
 from layerfair.protocol.readiness import SLOW_HEADER
 from layerfair.rpc.succession import ConditionTimer
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
@@ -70,7 +71,8 @@ MEMBER_CONNECTIONS = web.AppKey("member_connections", MemberConnections)
 @web.middleware
 async def refuse_while_congested(request: web.Request, handler: Handler) -> web.StreamResponse:
     connections = request.app[MEMBER_CONNECTIONS]
-    if request.path.startswith("/v1/") and not request.path.startswith(_EXEMPT_PREFIXES):
+    path = remove_model_prefix(request.path)
+    if path.startswith("/v1/") and not path.startswith(_EXEMPT_PREFIXES):
         if connections.is_congested():
             raise UnavailableError(connections.describe_refusal())
         connections.add_connection(request.protocol)

@@ -25,7 +25,6 @@ from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer
 from layerfair.server.api.problems import create_problem
 from layerfair.server.api.request_slot import SLOT
 from layerfair.server.api.served_model import get_model_context, get_served_model
-from layerfair.server.node import NODE
 from layerfair.storage.layout import StoredModel
 from layerfair.storage.model_cache import BLOCK_BYTES
 
@@ -137,7 +136,7 @@ async def send_model(
     """Send a whole model to the administrator, to whom P2 does not apply."""
     body = _Representation((selection.model,), selection.model.digest)
     if request.method != "HEAD":
-        node = request.app[NODE]
+        node = get_model_context(request).node
         await node.scratch.models.ensure_cached(node.network, selection.model, node.reserved_bytes)
     return await _send_representation(request, selection, body, byte_range)
 
@@ -178,7 +177,7 @@ async def _send_representation(
 async def _send_file(
     request: web.Request, response: web.StreamResponse, file: StoredModel, remaining: range
 ) -> None:
-    node = request.app[NODE]
+    node = get_model_context(request).node
     while remaining:
         await node.scratch.models.ensure_cached(node.network, file)
         with node.scratch.models.open(file.reference) as cached:

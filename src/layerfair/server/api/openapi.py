@@ -104,7 +104,8 @@ def build_description() -> dict[str, Any]:
             "title": "layerfair",
             "version": "1",
             "description": "Every server answers every request. A tag names who may call. "
-            "A credential with a restricted role may call only the operations that name its role.",
+            "A credential with a restricted role may call only the operations that name its role. "
+            "/v1/PATH addresses the default model, and /v1/models/NAME/PATH any model.",
         },
         "paths": dict(paths),
         "components": {

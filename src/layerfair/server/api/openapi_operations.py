@@ -6,6 +6,7 @@ from typing import Literal
 
 from layerfair.protocol.credentials import CREDENTIAL_NAME_PATTERN
 from layerfair.protocol.encodings import BASE_DIGEST_HEADER, QUANTIZED_HEADER, STEP_MEDIA_TYPE
+from layerfair.protocol.models import MODEL_NAME_PATTERN
 from layerfair.protocol.problems import ErrorCode
 from layerfair.protocol.release_headers import (
     CANDIDATE_DIGEST_HEADER,
@@ -129,6 +130,7 @@ PATH_PARAMETERS: dict[str, Schema] = {
     "move_id": TOKEN,
     "object_id": TOKEN,
     "server_name": STRING,
+    "name": {"type": "string", "pattern": f"^{MODEL_NAME_PATTERN}$"},
 }
 
 _MEMBER_OPERATIONS = (
@@ -483,6 +485,36 @@ _STAND_IN_OPERATIONS = (
     ),
 )  # fmt: skip
 
-OPERATIONS = (
+_MODEL_OPERATIONS = (
+    Operation(
+        "GET /v1/models", "listModels", "any credential",
+        "List the models, or those for which the calling member is eligible",
+        {200: _as_list("models", "ListedModel")},
+    ),
+    Operation(
+        "PUT /v1/admin/models/{name}", "addModel", "administrator",
+        "Add a model, from a safetensors file or from a version of another model",
+        {200: _as_json({"type": "object"})},
+        ["conflict", "not_found", "length_required", "insufficient_storage"],
+        [
+            _REQUEST_ID,
+            Parameter("header", "Layerfair-Model-Options", STRING, "NewModelOptions, as JSON."),
+        ],
+        _BINARY,
+    ),
+    Operation(
+        "PUT /v1/admin/models/{name}/members", "setEligibleMembers", "administrator",
+        "Choose the members that may use a model",
+        _NO_CONTENT, ["conflict", "not_found", "model_retired"], [_REQUEST_ID],
+        _as_json("EligibleMembers"),
+    ),
+    Operation(
+        "POST /v1/admin/models/{name}/retire", "retireModel", "administrator",
+        "End a model's training for ever, and reject its uncommitted updates",
+        _NO_CONTENT, ["conflict", "not_found"], [_REQUEST_ID],
+    ),
+)  # fmt: skip
+
+OPERATIONS = _MODEL_OPERATIONS + (
     _MEMBER_OPERATIONS + _RELEASE_OPERATIONS + _ADMINISTRATOR_OPERATIONS + _STAND_IN_OPERATIONS
 )

@@ -23,6 +23,7 @@ from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.member_settings import NAME_PATTERN
 from layerfair.rounds.records import LiveSettings
 from layerfair.server.api import admin_documents as documents
+from layerfair.server.api import model_documents
 from layerfair.server.api.parsing import REQUIRED_EVALUATION_FIELDS
 
 Schema = dict[str, Any]
@@ -103,6 +104,9 @@ SCHEMAS: dict[str, Schema] = {
         documents.MoveChange,
         documents.ReleaseRequest,
         documents.Rollback,
+        model_documents.EligibleMembers,
+        model_documents.ListedModel,
+        model_documents.NewModelOptions,
     ),
     "Settings": create_object(_SETTINGS),
     "SettingsPatch": create_object(

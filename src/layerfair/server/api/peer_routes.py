@@ -4,13 +4,15 @@ import asyncio
 import errno
 import logging
 from collections.abc import Awaitable, Callable, Mapping
-from typing import TypeVar
+from functools import cache
+from typing import TypeVar, cast
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.archive.lookup import OUTCOME_PATH, OutcomeQuery
+from layerfair.archive.index import ArchiveIndex, get_index_directory
+from layerfair.archive.lookup import OUTCOME_PATH, OutcomeQuery, RoundLookup
 from layerfair.compute import messages
 from layerfair.compute.assembly import read_payloads
 from layerfair.compute.gram_service import GramService
@@ -20,9 +22,10 @@ from layerfair.compute.running_stages import RunningStages
 from layerfair.deployment_identity import read_stored_identities
 from layerfair.errors import UnavailableError
 from layerfair.rounds import keys
+from layerfair.rounds.model_store import open_model_store
 from layerfair.rounds.records import get_revision
 from layerfair.rpc import HedgeTimeoutError, PeerError
-from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
+from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake, parse_model_header
 from layerfair.rpc.hedging import SourcesFailedError
 from layerfair.rpc.streams import MAX_BODY_BYTES, Header, Message, MessageHandler
 from layerfair.server.link_probes import create_probe_route
@@ -32,6 +35,7 @@ from layerfair.storage import network
 from layerfair.storage.codec import Buffer
 from layerfair.storage.confirmation import DIGEST_PATH, DigestQuery, answer_digest_query
 from layerfair.storage.reader import ObjectLostError
+from layerfair.storage.scratch import Scratch
 from layerfair.storage.shards import RecordAddress, ShardWrite
 
 logger = logging.getLogger(__name__)
@@ -119,7 +123,7 @@ def _create_application(context: ModelContext, routes: list[web.RouteDef]) -> we
 
 def create_peer_application(context: ModelContext) -> web.Application:
     """Bulk data, served by every HTTP worker."""
-    store = context.node.network.local
+    store, data_directory = context.node.network.local, context.node.config.data_directory
 
     async def append_records(request: Message) -> Buffer:
         write = decode_json(ShardWrite, request.header.parameters.encode())
@@ -137,7 +141,16 @@ def create_peer_application(context: ModelContext) -> web.Application:
         return await answer_digest_query(context.node.metadata.backend, query)
 
     async def send_payloads(request: messages.PayloadsRequest) -> Buffer:
-        return await asyncio.to_thread(read_payloads, context.node.scratch, request)
+        scratch = Scratch(data_directory, request.model_name)
+        return await asyncio.to_thread(read_payloads, scratch, request)
+
+    @cache
+    def open_lookup(model_name: str) -> RoundLookup:
+        index = ArchiveIndex(get_index_directory(data_directory, model_name))
+        return RoundLookup(open_model_store(context.node.metadata, model_name), index)
+
+    async def find_outcome(query: OutcomeQuery) -> Buffer:
+        return await open_lookup(query.model_name).answer_query(query)
 
     application = _create_application(
         context,
@@ -145,7 +158,7 @@ def create_peer_application(context: ModelContext) -> web.Application:
             create_route(network.LIST_PATH, network.ShardQuery, list_shards),
             create_route(messages.PAYLOADS_PATH, messages.PayloadsRequest, send_payloads),
             create_route(DIGEST_PATH, DigestQuery, compute_digest),
-            create_route(OUTCOME_PATH, OutcomeQuery, context.lookup.answer_query),
+            create_route(OUTCOME_PATH, OutcomeQuery, find_outcome),
         ],
     )
     application[MESSAGE_HANDLER] = create_message_handler(
@@ -155,33 +168,17 @@ def create_peer_application(context: ModelContext) -> web.Application:
     return application
 
 
-def create_control_application(
-    context: ModelContext,
-    grams: GramService,
-    models: ModelService,
-    stages: RunningStages,
-    heartbeats: list[web.RouteDef],
-) -> web.Application:
-    """The stages of a round, served by the one process that holds their state."""
+class StageRoutes:
+    """The stages of one model's rounds, served by the one process that holds their state."""
 
-    async def read_term_revision() -> int:
-        return get_revision(await context.node.metadata.read(keys.TERM), keys.TERM)
+    def __init__(
+        self, context: ModelContext, grams: GramService, models: ModelService, stages: RunningStages
+    ) -> None:
+        async def read_term_revision() -> int:
+            return get_revision(await context.node.metadata.read(keys.TERM), keys.TERM)
 
-    @web.middleware
-    async def refuse_earlier_jobs(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if "job_number" not in request.query:
-            return await handler(request)
-        await request.read()  # The body can be delayed for longer than the headers.
-        epoch = JobEpoch(*(int(request.query[key]) for key in JobEpoch._fields))
-        await order.admit_stage(epoch)
-        with stages.track_stage(epoch, request.path):
-            return await handler(request)
-
-    order = JobOrder(read_term_revision)
-    application = _create_application(
-        context,
-        [
-            *heartbeats,
+        self._order, self._stages = JobOrder(read_term_revision), stages
+        routes = [
             create_route(messages.RESUME_PATH, messages.GramSession, grams.resume_session),
             create_route(messages.GRAM_PATH, messages.GramRequest, grams.compute_partials),
             create_route(messages.PARTIALS_PATH, messages.PartialsRequest, grams.get_partials),
@@ -191,7 +188,29 @@ def create_control_application(
             create_route(messages.REPLAN_PATH, messages.ReplanRequest, grams.replan_steps),
             create_route(messages.ASSEMBLE_PATH, messages.AssembleRequest, models.assemble_model),
             create_route(messages.RELEASE_PATH, messages.JobRequest, models.release_job),
-        ],
-    )
-    application.middlewares.append(refuse_earlier_jobs)
-    return application
+        ]
+        self._handlers = {route.path: cast(Handler, route.handler) for route in routes}
+
+    async def handle_request(self, request: web.Request) -> web.StreamResponse:
+        """Run the stage, unless it belongs to an earlier job."""
+        if (handler := self._handlers.get(request.path)) is None:
+            raise web.HTTPNotFound
+        if "job_number" not in request.query:
+            return await handler(request)
+        await request.read()  # The body can be delayed for longer than the headers.
+        epoch = JobEpoch(*(int(request.query[key]) for key in JobEpoch._fields))
+        await self._order.admit_stage(epoch)
+        with self._stages.track_stage(epoch, request.path):
+            return await handler(request)
+
+
+def create_control_application(
+    context: ModelContext,
+    find_stage_routes: Callable[[str, int], Awaitable[StageRoutes]],
+    heartbeats: list[web.RouteDef],
+) -> web.Application:
+    async def run_stage(request: web.Request) -> web.StreamResponse:
+        routes = await find_stage_routes(*parse_model_header(request.headers))
+        return await routes.handle_request(request)
+
+    return _create_application(context, [*heartbeats, web.post("/compute/{stage}", run_stage)])

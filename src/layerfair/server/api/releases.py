@@ -8,6 +8,7 @@ from pydantic_core import to_json
 from layerfair.archive.release_lookup import ReportKind
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.protocol.evaluation import SAVED_HEADER
+from layerfair.protocol.models import remove_model_prefix
 from layerfair.protocol.release_headers import CANDIDATE_HEADER, RELEASE_HEADER
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation
@@ -97,7 +98,8 @@ async def _identify_reader(request: web.Request) -> Reader:
 
 
 def _get_report_kind(request: web.Request) -> ReportKind:
-    return "releases" if request.path.startswith("/v1/releases") else "candidates"
+    path = remove_model_prefix(request.path)
+    return "releases" if path.startswith("/v1/releases") else "candidates"
 
 
 async def _get_report_number(request: web.Request) -> int:

@@ -14,6 +14,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from numpy.typing import NDArray
 
+from layerfair.protocol.models import remove_model_prefix
 from layerfair.protocol.problems import STATUS_BY_CODE
 from layerfair.server.api.problems import find_problem
 
@@ -57,7 +58,8 @@ COUNTERS = web.AppKey("request_counters", RequestCounters)
 async def count_requests(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Count each response by its code. This middleware must precede `report_problems`."""
     counters, body_end_times = request.app[COUNTERS], []
-    is_update = request.method == "PUT" and request.path.startswith("/v1/updates/")
+    path = remove_model_prefix(request.path)
+    is_update = request.method == "PUT" and path.startswith("/v1/updates/")
     if is_update:
         request.content.on_eof(lambda: body_end_times.append(time.monotonic()))
     response = await handler(request)

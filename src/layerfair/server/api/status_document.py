@@ -13,11 +13,12 @@ from layerfair.protocol.moves import Move
 from layerfair.protocol.status import PendingRollback, ServerStatus, Status
 from layerfair.rounds import keys
 from layerfair.rounds.members import MEMBER_COUNT_RANGES, count_members
+from layerfair.rounds.model_store import ModelStore
 from layerfair.rounds.records import find_record, get_archive
 from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.settings_agreement import AGREEMENT_KEYS, describe_differing_files
 from layerfair.rounds.stand_ins import get_stand_in_state
-from layerfair.rpc import ServerHealth
+from layerfair.rpc.reports import ModelProgress
 from layerfair.server.api.server_states import list_server_statuses
 from layerfair.server.health import WRITE_FAILED_DETAIL
 from layerfair.server.node import Node
@@ -68,7 +69,7 @@ def _list_delay_reasons(node: Node, closed_seconds: float) -> Iterator[str]:
     yield "see the coordinator's log"
 
 
-def _describe_failed_attempts(coordinator: ServerHealth, number: int, has_details: bool) -> str:
+def _describe_failed_attempts(coordinator: ModelProgress, number: int, has_details: bool) -> str:
     """Describe the failures. The last error can name a member, so it needs `has_details`."""
     description = f"its computation has failed {coordinator.failed_attempt_count} times"
     if not has_details:
@@ -99,7 +100,8 @@ def build_status(
     storage_reasons = list(_list_storage_reasons(servers))
     reasons, failed_attempt_count = [*storage_reasons, decision.reason], 0
     if decision.action == "publish" and coordinator_index is not None:
-        coordinator, number = node.table.get_health(coordinator_index), state.published.version + 1
+        coordinator = node.table.get_health(coordinator_index).get_progress(node.scratch.model_name)
+        number = state.published.version + 1
         failed_attempt_count = coordinator.failed_attempt_count
         if failed_attempt_count >= _PERSISTENT_FAILURE_COUNT:
             reasons.append(_describe_failed_attempts(coordinator, number, is_administrator))
@@ -142,3 +144,15 @@ def build_status(
             *list_abandoned_serials(snapshot),
         ),
     )
+
+
+async def add_model_state(status: Status, store: ModelStore, audit_revision: int) -> Status:
+    """Describe a named model, whose `store` has just been read."""
+    record = (store.last_seen_state or await store.read_state()).record
+    fields: dict[str, object] = {"model_name": record.name}
+    if record.member_ids is not None:
+        fields["member_count"] = await store.count_enrolled_members(audit_revision)
+    if not record.is_active:
+        fields["waiting_reason"] = f"an administrator retired model {record.name!r}"
+        fields["is_accepting_updates"] = False
+    return status.model_copy(update=fields)

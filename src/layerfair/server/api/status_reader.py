@@ -16,7 +16,8 @@ from layerfair.rounds.members import (
     create_authentication_error,
     is_credential_valid,
 )
-from layerfair.rounds.records import get_revisions
+from layerfair.rounds.model_store import ModelStore
+from layerfair.rounds.records import get_revision, get_revisions
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.state import RoundStateReader
 from layerfair.server.api.release_status import (
@@ -26,7 +27,7 @@ from layerfair.server.api.release_status import (
     read_release_statuses,
     update_release_age,
 )
-from layerfair.server.api.status_document import STATUS_RANGES, build_status
+from layerfair.server.api.status_document import STATUS_RANGES, add_model_state, build_status
 from layerfair.server.model_context import ModelContext
 
 # While this many credentials have asked within _RECENT_SECONDS, batches start at intervals.
@@ -91,6 +92,11 @@ class StatusReader:
             is_administrator: build_status(self.context.node, state, snapshot, is_administrator)
             for is_administrator in {caller.member_id is None for caller in callers}
         }
+        if isinstance(store := self.context.metadata, ModelStore):
+            revision = get_revision(snapshot, keys.AUDIT_COUNT)
+            statuses = {
+                key: await add_model_state(item, store, revision) for key, item in statuses.items()
+            }
         return _BatchResult(statuses, releases)
 
     async def _read_metadata(

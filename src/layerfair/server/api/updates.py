@@ -3,6 +3,7 @@
 import re
 import time
 from dataclasses import replace
+from pathlib import Path
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -10,6 +11,7 @@ from aiohttp.typedefs import Handler
 from layerfair._support.concurrency import PrioritySemaphore
 from layerfair.errors import RequestError
 from layerfair.protocol.evaluation import SAVED_HEADER
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.uploads import OFFSET_HEADER, PREFIX_DIGEST_HEADER
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import record_evaluation
@@ -26,10 +28,9 @@ from layerfair.server.api.parsing import (
     read_json_object,
 )
 from layerfair.server.api.problems import find_problem
-from layerfair.server.api.served_model import get_model_context, get_served_model
+from layerfair.server.api.served_model import find_served_model, get_model_context
 from layerfair.server.finished_uploads import find_update_id, record_finished_upload
 from layerfair.server.ingest import UpdateStream, ensure_disk_space, ingest_update, open_update_file
-from layerfair.server.node import NODE
 from layerfair.server.spool import Extent, get_upload_path, get_upload_size, open_spool
 from layerfair.tensors.update_file import get_max_file_size
 
@@ -69,12 +70,18 @@ def _parse_extent(request: web.Request) -> Extent:
     return Extent(offset, offset + request.content_length, digest)
 
 
+def _get_upload_path(request: web.Request, upload_id: str) -> Path:
+    context, member_id = get_model_context(request), get_member_id(request)
+    owner = member_id if context.name == DEFAULT_MODEL else f"{context.name}\0{member_id}"
+    return get_upload_path(context.node.scratch.uploads, owner, upload_id)
+
+
 @routes.put(_UPDATE_PATH, name="confirming-update")
 async def put_update(request: web.Request) -> web.Response:
     context, submission = get_model_context(request), _parse_submission(request)
     member_id, extent = submission.base.member_id, _parse_extent(request)
     upload_id, directory = request.headers.get("Layerfair-Upload-Id"), context.node.scratch.uploads
-    path = None if upload_id is None else get_upload_path(directory, member_id, upload_id)
+    path = None if upload_id is None else _get_upload_path(request, upload_id)
 
     # A duplicate gets its receipt however stale it has become, and however full the disk is.
     snapshot = await context.metadata.read(*submission.list_keys())
@@ -127,7 +134,8 @@ async def record_refusals(request: web.Request, handler: Handler) -> web.StreamR
     detail = "".join(character if character.isprintable() else "?" for character in detail)
     upload = RefusedUpload(update_id, Refusal(problem.code, detail, time.time()))
     _, credential_hash = parse_authorization(request)
-    get_served_model(request).refusals.record_upload(credential_hash, upload, CALLER in request)
+    if model := find_served_model(request):
+        model.refusals.record_upload(credential_hash, upload, CALLER in request)
     return response
 
 
@@ -142,8 +150,8 @@ async def get_receipt(request: web.Request) -> web.Response:
 
 @routes.get("/v1/uploads/{upload_id}")
 async def get_upload_offset(request: web.Request) -> web.Response:
-    scratch, member_id = request.app[NODE].scratch, get_member_id(request)
-    path = get_upload_path(scratch.uploads, member_id, request.match_info["upload_id"])
+    scratch, member_id = get_model_context(request).node.scratch, get_member_id(request)
+    path = _get_upload_path(request, request.match_info["upload_id"])
     state: dict[str, object] = {"offset": get_upload_size(path)}
     if (update_id := find_update_id(scratch, path)) and (
         outcome := await get_model_context(request).lookup.find_outcome(member_id, update_id)

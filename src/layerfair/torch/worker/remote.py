@@ -14,6 +14,7 @@ from torch import nn
 
 from layerfair.client import ApiError, Client
 from layerfair.errors import ConfigurationError, InvalidModelError
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.stand_in import StandInRequest
 from layerfair.protocol.stand_in_tasks import (
     REFERENCES_PATH,
@@ -36,6 +37,7 @@ def run_worker(
     *,
     stop: Event | None = None,
     state_directory: str | PathLike[str] | None = None,
+    model_name: str = DEFAULT_MODEL,
 ) -> None:
     """Compute each version's stand-in update, until interrupted or until `stop` is set.
 
@@ -43,7 +45,12 @@ def run_worker(
     needs the role "worker" or "administrator". Several workers may run; the first result stands.
     """
     solver = TaskSolver(model)
-    with Client(kit_directory, retry_timeout=math.inf, state_directory=state_directory) as client:
+    with Client(
+        kit_directory,
+        retry_timeout=math.inf,
+        state_directory=state_directory,
+        model_name=model_name,
+    ) as client:
         if (member_id := client.member_id) is not None:
             raise ConfigurationError(
                 f"{kit_directory} is the kit of member {member_id!r}; a worker needs one from "

@@ -1,0 +1,205 @@
+"""The administrator's actions that add a named model, choose its members and retire it."""
+
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+from layerfair._support.serialization import encode_json
+from layerfair.admin_actions.audit import Action, Change
+from layerfair.admin_actions.enrollment import REMOVAL_RANGES, remove_from_rounds
+from layerfair.errors import RequestError, UnavailableError
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.protocol.models import DEFAULT_MODEL
+from layerfair.rounds import keys
+from layerfair.rounds.models import (
+    MODEL_RANGE,
+    ModelRecord,
+    get_model_record,
+    get_record_key,
+    list_model_names,
+    scope_ranges,
+    scope_transaction,
+    select_model,
+)
+from layerfair.rounds.records import (
+    Member,
+    OpenRound,
+    Published,
+    RetainedVersion,
+    find_record,
+    get_record,
+    get_revisions,
+    list_records,
+)
+from layerfair.storage.catalog import Intent
+
+MAX_ACTIVE_MODEL_COUNT = 16
+# Each server keeps an index of every model's archive, and each release of storage reads all models.
+MAX_MODEL_NAME_COUNT = 100
+# A removal takes four of a transaction's 16,384 operations.
+_MAX_REMOVED_MEMBER_COUNT = 3000
+_MEMBER_RANGE = keys.build_range(keys.MEMBERS)
+ADDITION_RANGES = (MODEL_RANGE, _MEMBER_RANGE)
+
+
+@dataclass(frozen=True)
+class StoredAddition:
+    """A new model whose objects `intent` has made durable."""
+
+    values: Mapping[str, bytes]
+    """By the model's own keys."""
+    intent: Intent
+    details: dict[str, Any]
+    other_names: Sequence[str]
+    """The active models beside which it was found to fit."""
+
+
+def _list_member_ids(snapshot: Snapshot) -> set[str]:
+    return {member.member_id for member in list_records(snapshot, keys.MEMBERS, Member)}
+
+
+def _check_member_ids(snapshot: Snapshot, member_ids: Sequence[str] | None) -> None:
+    if unknown_ids := set(member_ids or ()) - _list_member_ids(snapshot):
+        raise RequestError("not_found", f"there is no member {min(unknown_ids)!r}")
+
+
+def check_addition(snapshot: Snapshot, record: ModelRecord) -> None:
+    """Raise RequestError unless `record` can be added to a snapshot of `ADDITION_RANGES`."""
+    names, active_names = list_model_names(snapshot), list_model_names(snapshot, False)
+    if record.name in active_names:
+        raise RequestError("conflict", f"a model named {record.name!r} exists")
+    if record.name in names:
+        raise RequestError(
+            "conflict",
+            f"the name {record.name!r} belongs to a retired model, whose versions members may "
+            "hold; choose another name",
+        )
+    if len(active_names) >= MAX_ACTIVE_MODEL_COUNT or len(names) >= MAX_MODEL_NAME_COUNT:
+        raise RequestError(
+            "conflict",
+            f"the deployment has {len(active_names)} active models and {len(names)} in all; the "
+            f"limits are {MAX_ACTIVE_MODEL_COUNT} and {MAX_MODEL_NAME_COUNT}",
+        )
+    if record.champion_name not in (None, *active_names):
+        raise RequestError("not_found", f"there is no active model named {record.champion_name!r}")
+    _check_member_ids(snapshot, record.member_ids)
+
+
+def add_model(arguments: object, record: ModelRecord, addition: StoredAddition | None) -> Action:
+    """Without `addition`, this only repeats the outcome of an earlier attempt or refuses."""
+
+    def plan_change(snapshot: Snapshot) -> Change:
+        check_addition(snapshot, record)
+        if addition is None or addition.other_names != list_model_names(snapshot, False):
+            raise UnavailableError("another model was added or retired meanwhile")
+        if not snapshot.get(addition.intent.keys[0]):
+            raise UnavailableError("storing the model took too long and was aborted")
+        puts = {get_record_key(record.name): encode_json(record), **addition.values}
+        transaction = scope_transaction(record.name, Transaction(puts=puts))
+        details = {"model": record.name, **addition.details}
+        return Change(addition.intent.extend(transaction), details)
+
+    ranges = [*ADDITION_RANGES, *(addition.intent.keys[:1] if addition else ())]
+    return Action("model.add", arguments, ranges, plan_change)
+
+
+def _get_named_record(snapshot: Snapshot, model_name: str, refusal: str) -> ModelRecord:
+    if model_name == DEFAULT_MODEL:
+        raise RequestError("conflict", refusal)
+    return get_model_record(snapshot, model_name)
+
+
+def set_eligible_members(model_name: str, member_ids: Sequence[str] | None) -> Action:
+    """A member that stops being eligible is treated in this model as if it were revoked."""
+    record_key = get_record_key(model_name)
+
+    def plan_change(snapshot: Snapshot) -> Change | None:
+        refusal = "all members are eligible for the default model"
+        record = _get_named_record(snapshot, model_name, refusal)
+        record.check_active()
+        _check_member_ids(snapshot, member_ids)
+        changed = replace(record, member_ids=sort_member_ids(member_ids))
+        if changed == record:
+            return None
+        all_ids = _list_member_ids(snapshot)
+        before, after = (
+            all_ids if item.member_ids is None else set(item.member_ids)
+            for item in (record, changed)
+        )
+        if len(removed_ids := sorted(before - after)) > _MAX_REMOVED_MEMBER_COUNT:
+            raise RequestError(
+                "invalid_request",
+                f"this would remove {len(removed_ids)} members; the limit for one request is "
+                f"{_MAX_REMOVED_MEMBER_COUNT}",
+            )
+        transaction = Transaction(
+            get_revisions(snapshot, record_key), {record_key: encode_json(changed)}
+        )
+        if removed_ids:
+            model = select_model(snapshot, model_name)
+            # Rewriting the open round fails the admissions that are in progress.
+            puts = {keys.OPEN_ROUND: encode_json(get_record(model, keys.OPEN_ROUND, OpenRound))}
+            removal = remove_from_rounds(model, removed_ids).merge(Transaction(puts=puts))
+            transaction = transaction.merge(removal)
+        details = {
+            "model": model_name,
+            "includes_all_members": member_ids is None,
+            "added_member_ids": sorted(after - before),
+            "removed_member_ids": removed_ids,
+        }
+        return Change(scope_transaction(model_name, transaction), details)
+
+    ranges = scope_ranges(model_name, (record_key, _MEMBER_RANGE, *REMOVAL_RANGES))
+    return Action("model.members", [model_name, member_ids], ranges, plan_change)
+
+
+def sort_member_ids(member_ids: Sequence[str] | None) -> tuple[str, ...] | None:
+    return None if member_ids is None else tuple(sorted(set(member_ids)))
+
+
+def retire_model(model_name: str) -> Action:
+    """Reject the uncommitted updates (P1), release what only training needs, and end all writes.
+
+    Receipts, reports, releases, pinned versions and the last committed version stay.
+    """
+    record_key = get_record_key(model_name)
+    compared_keys = (record_key, keys.OPEN_ROUND, keys.PUBLISHED, keys.COMMITTED)
+
+    def plan_change(snapshot: Snapshot) -> Change | None:
+        refusal = "the default model cannot be retired; `layerfair cluster pause` stops its rounds"
+        record = _get_named_record(snapshot, model_name, refusal)
+        if not record.is_active:
+            return None
+        model = select_model(snapshot, model_name)
+        published = get_record(model, keys.PUBLISHED, Published)
+        committed_version = get_record(model, keys.COMMITTED, int)
+        puts = {
+            record_key: encode_json(replace(record, retired_at=time.time())),
+            keys.PUBLISHED: encode_json(
+                replace(published, checkpoint=None, direction=None, steps=())
+            ),
+        }
+        # Every member is listed, since an admission can follow this snapshot.
+        reasons = dict.fromkeys(_list_member_ids(snapshot), "an administrator retired the model")
+        first_number = published.version + (committed_version == published.version)
+        for number in range(first_number, get_record(model, keys.OPEN_ROUND, OpenRound).number + 1):
+            key = keys.build_key(keys.REJECTIONS, number)
+            puts[key] = encode_json(reasons | (find_record(model, key, dict[str, str]) or {}))
+        expired_keys = [
+            keys.build_key(keys.VERSIONS, retained.version)
+            for retained in list_records(model, keys.VERSIONS, RetainedVersion)
+            if not retained.is_pinned and retained.version < committed_version
+        ]
+        transaction = Transaction(
+            get_revisions(model, *compared_keys),
+            puts,
+            [*expired_keys, keys.REPLACEMENT, keys.ROLLBACK],
+            [keys.ADMISSIONS, keys.STAND_INS],
+        )
+        details = {"model": model_name, "committed_version": committed_version}
+        return Change(scope_transaction(model_name, transaction), details)
+
+    prefixes = (keys.MEMBERS, keys.VERSIONS, keys.REJECTIONS)
+    ranges = scope_ranges(model_name, (*compared_keys, *map(keys.build_range, prefixes)))
+    return Action("model.retire", model_name, ranges, plan_change)

@@ -1,0 +1,156 @@
+"""Store the objects of a new named model, and add it in one transaction."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+from layerfair._support.concurrency import gather_or_cancel
+from layerfair.admin_actions import models
+from layerfair.admin_actions.audit import Origin, apply_action
+from layerfair.admin_actions.round_control import parse_overrides
+from layerfair.backup.first_version import build_first_version, select_history
+from layerfair.backup.seal_order import SealOrder
+from layerfair.compute.row_objects import create_row_reference, get_row_encoding
+from layerfair.coordinator.fenced_term import read_checkpoint
+from layerfair.errors import RequestError
+from layerfair.metadata import Snapshot
+from layerfair.rounds import keys
+from layerfair.rounds.model_store import open_model_store
+from layerfair.rounds.models import (
+    ModelRecord,
+    list_model_names,
+    list_model_records,
+    read_all_models,
+    select_model,
+)
+from layerfair.rounds.records import (
+    Checkpoint,
+    LiveSettings,
+    Member,
+    OpenRound,
+    Published,
+    find_record,
+    get_configured_settings,
+    get_record,
+    get_settings,
+    list_records,
+)
+from layerfair.rounds.schemas import read_schema
+from layerfair.server.model_capacity import ModelLoad, check_capacity
+from layerfair.server.node import Node
+from layerfair.storage.catalog import OBJECT_PREFIX, declare_intent, list_objects
+from layerfair.storage.layout import ObjectReference, StoredModel, create_reference
+from layerfair.storage.reader import read_object
+from layerfair.storage.writer import create_memory_source, write_object
+from layerfair.tensors import ModelSchema
+
+_COPY_CONCURRENCY = 4
+
+
+@dataclass(frozen=True)
+class NewModel:
+    record: ModelRecord
+    content: bytes | memoryview
+    """In the published layout of `schema`."""
+    digest: str
+    schema: ModelSchema
+    settings: dict[str, Any]
+    history_source: Published | None = None
+    """The version of another model whose stored updates are copied."""
+    excluded_ids: Sequence[str] = ()
+    """The members whose history that model is about to drop."""
+
+
+def _list_eligible_ids(snapshot: Snapshot, member_ids: Sequence[str] | None) -> set[str]:
+    members = list_records(snapshot, keys.MEMBERS, Member)
+    enrolled_ids = {member.member_id for member in members if member.revoked_at is None}
+    return enrolled_ids if member_ids is None else enrolled_ids.intersection(member_ids)
+
+
+async def _list_loads(node: Node, snapshot: Snapshot) -> list[ModelLoad]:
+    loads, member_ids = [], {r.name: r.member_ids for r in list_model_records(snapshot)}
+    for name in list_model_names(snapshot, includes_retired=False):
+        model = select_model(snapshot, name)
+        schema_version = get_record(model, keys.OPEN_ROUND, OpenRound).schema_version
+        schema = await read_schema(open_model_store(node.metadata, name), schema_version)
+        member_count = len(_list_eligible_ids(snapshot, member_ids.get(name)))
+        loads.append(ModelLoad(schema, member_count, get_settings(model).retained_versions))
+    return loads
+
+
+async def _copy_objects(node: Node, sources: dict[ObjectReference, ObjectReference]) -> None:
+    """Objects have no reference counts, so two models must not share one."""
+    slots = asyncio.Semaphore(_COPY_CONCURRENCY)
+
+    async def copy_object(target: ObjectReference) -> None:
+        async with slots:
+            source = create_memory_source(await read_object(node.network, sources[target]))
+            await write_object(node.network, target, source, node.reserved_bytes)
+
+    await gather_or_cancel(map(copy_object, sources))
+
+
+async def add_model(node: Node, new: NewModel, arguments: object, origin: Origin) -> None:
+    ranges = (*models.ADDITION_RANGES, keys.SEAL_ORDER, keys.build_range(OBJECT_PREFIX))
+    snapshot = await read_all_models(node.metadata, ranges, (keys.OPEN_ROUND, *keys.SETTINGS_KEYS))
+    try:
+        models.check_addition(snapshot, new.record)
+    except RequestError:  # An earlier attempt of this request may have added it.
+        await apply_action(node.metadata, models.add_model(arguments, new.record, None), origin)
+        return
+    configured = get_configured_settings(snapshot)
+    overrides = parse_overrides(configured, new.settings)
+    member_ids = _list_eligible_ids(snapshot, new.record.member_ids)
+    retained_count = LiveSettings(**configured.model_dump() | overrides).retained_versions
+    check_capacity(
+        node,
+        ModelLoad(new.schema, len(member_ids), retained_count),
+        await _list_loads(node, snapshot),
+        sum(reference.size for reference in list_objects(snapshot)),
+    )
+    checkpoint = Checkpoint()
+    if new.history_source:
+        checkpoint = await read_checkpoint(node.network, new.history_source)
+        # Rows of format 1 have another layout.
+        tiled_ids = {
+            key for key, row in checkpoint.history.items() if get_row_encoding(row.object_id)
+        }
+        checkpoint = select_history(checkpoint, member_ids & tiled_ids - set(new.excluded_ids))
+    history = {
+        member_id: create_row_reference(
+            "update", new.schema, get_row_encoding(row.object_id) or "float32"
+        )
+        for member_id, row in checkpoint.history.items()
+    }
+    restore = find_record(snapshot, keys.SEAL_ORDER, SealOrder)
+    version = max(checkpoint.state.version, restore.first_version if restore else 0)
+    model = StoredModel(create_reference("model", len(new.content)), new.digest)
+    first = build_first_version(
+        model,
+        new.schema,
+        overrides,
+        configured,
+        replace(checkpoint, history=history),
+        version,
+        time.time(),
+    )
+    contents = {model.reference: new.content, **first.new_objects}
+    details = {
+        "first_version": version,
+        "digest": new.digest,
+        "tensor_count": len(new.schema.tensors),
+        "eligible_member_count": len(member_ids),
+        "copied_update_count": len(history),
+        "champion_name": new.record.champion_name,
+        "settings": overrides,
+    }
+    async with declare_intent(node.metadata, *contents, *history.values()) as intent:
+        for reference, content in contents.items():
+            source = create_memory_source(content)
+            await write_object(node.network, reference, source, node.reserved_bytes)
+        await _copy_objects(node, {row: checkpoint.history[key] for key, row in history.items()})
+        other_names = list_model_names(snapshot, includes_retired=False)
+        addition = models.StoredAddition(first.values, intent, details, other_names)
+        await apply_action(node.metadata, models.add_model(arguments, new.record, addition), origin)

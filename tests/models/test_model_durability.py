@@ -1,0 +1,100 @@
+"""Garbage collection, repair, backups, restores and moves cover every model."""
+
+from contextlib import ExitStack
+
+from support.backups import restore_cluster
+from support.cluster import start_cluster, wait_until
+from support.commands import read_json, run_command
+from support.members import EVALUATION, publish_next_version
+from support.models import add_model, connect_to_model
+from support.moves import finish_move, prepare_move
+
+from layerfair import Client
+
+
+def train_model(cluster, model_name, member_id="member-001"):
+    with Client(cluster.member_kits[member_id], model_name=model_name) as client:
+        model = publish_next_version(client)
+        wait_until(lambda: client.get_report(model.version))
+        return model
+
+
+def count_stored_models(server):
+    return len(
+        {path.name.partition(".")[0] for path in server.data_directory.glob("shards-v1/**/model-*")}
+    )
+
+
+def test_collection_and_repair_keep_exactly_the_objects_of_all_models(tmp_path):
+    with start_cluster(tmp_path, server_count=3, round_seconds=0.1, retained_versions=1) as cluster:
+        add_model(cluster, "second")
+        train_model(cluster, "second", "member-002")
+        for _ in range(4):
+            latest = {name: train_model(cluster, name) for name in ("second", "default")}
+
+        def are_expired_versions_deleted():
+            lists = (read_json(cluster.admin_kit, "model", "list", "--model", n) for n in latest)
+            return count_stored_models(cluster.servers[0]) == sum(map(len, lists)) < 8
+
+        wait_until(are_expired_versions_deleted, timeout=120)
+        wiped, lost, _ = cluster.servers
+        wiped.kill()
+        wiped.wipe()
+        wiped.start()
+        run_command(cluster.admin_kit, "cluster", "wait")
+        lost.kill()
+        for name, model in latest.items():
+            assert train_model(cluster, name).version == model.version + 1
+
+
+def test_restore_continues_every_model_above_all_versions_that_members_hold(tmp_path):
+    with start_cluster(tmp_path / "source", round_seconds=0.1) as source:
+        add_model(source, "second", "--member", "member-001", "--member", "member-002")
+        add_model(source, "retired")
+        train_model(source, "retired")
+        run_command(source.admin_kit, "models", "retire", "retired")
+        saved = train_model(source, "second")
+        run_command(source.admin_kit, "cluster", "pause", "--model", "second")
+        for member in connect_to_model(source, "second")[:2]:
+            assert member.put_update("pending", member.fetch_model()).status == 200
+        run_command(source.admin_kit, "backup", "create", tmp_path / "backup")
+        run_command(source.admin_kit, "member", "revoke", "member-002")
+        add_model(source, "later")
+        lost = train_model(source, "later")
+        for server in source.servers:
+            server.kill()
+        with restore_cluster(source, tmp_path / "backup", tmp_path / "restored") as restored:
+            member, _, outsider = connect_to_model(source, "second")
+            model = member.fetch_model()
+            assert model.digest == saved.digest
+            assert model.version > saved.version
+            assert outsider.request("GET", "/v1/model").status == 403
+            member.put_evaluation(model)
+            run_command(restored.admin_kit, "cluster", "resume", "--model", "second")
+            member.put_evaluation(member.fetch_model(model.version))
+            member.wait_for_report(model.version + 1)
+            report = read_json(restored.admin_kit, "report", "--model", "second")
+            assert [(u["member_id"], u["update_id"]) for u in report["updates"]] == [
+                ("member-001", "pending")
+            ]
+            assert (
+                read_json(restored.admin_kit, "report", "--model", "retired")["round_number"] == 1
+            )
+            add_model(restored, "later")
+            assert train_model(source, "later").version > lost.version + 1
+
+
+def test_move_carries_every_model_and_its_pending_updates(tmp_path):
+    with ExitStack() as stack:
+        source = stack.enter_context(start_cluster(tmp_path / "source", round_seconds=0.1))
+        add_model(source, "second")
+        train_model(source, "second")
+        run_command(source.admin_kit, "cluster", "pause", "--model", "second")
+        member = connect_to_model(source, "second")[1]
+        assert member.put_update("pending", member.fetch_model()).status == 200
+        target = prepare_move(stack, source, tmp_path / "target", 1)
+        finish_move(target)
+        run_command(target.admin_kit, "cluster", "resume", "--model", "second")
+        with Client(member.kit.directory, model_name="second") as client:
+            client.submit_evaluation(client.fetch_model(1, timeout=60), EVALUATION)
+        wait_until(lambda: member.get_receipt("pending")["state"] == "committed")
