@@ -149,10 +149,11 @@ def test_a_download_resumes_from_memory_if_its_file_cannot_be_written(
     def raise_error(path):
         raise OSError(error_number, "injected")
 
+    expected_digest = other_member.fetch_model().digest
     monkeypatch.setattr("layerfair.client.partial_download.inherit_owner", raise_error)
     monkeypatch.setattr("layerfair.client.partial_download.SAVE_DELAY_SECONDS", 0)
     interrupt_download(client := create_client(), 0.5)
     assert list_partial_files(client) == []
-    assert client.fetch_model().digest == other_member.fetch_model().digest
+    assert client.fetch_model().digest == expected_digest
     assert client.events[0].transferred_bytes > MODEL_BYTES // 2
     assert caplog.text.count("a restart would repeat this download") == 1
