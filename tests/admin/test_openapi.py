@@ -126,6 +126,30 @@ def test_every_route_refuses_the_other_role(cluster):
             assert caller.request(method, path).problem == (403, "forbidden"), operation.route
 
 
+def call_statistics_and_invitation_routes(admin, members):
+    request = {"numeric_columns": ["x"], "histogram_edges": {"x": [0]}, "min_member_count": 3}
+    for name in ("kept", "cancelled"):
+        admin.send_json(
+            "PUT", f"/v1/admin/statistics/{name}", request | {"categorical_columns": ["y"]}
+        )
+    summary = {"count": 1, "mean": 1, "squared_deviation_sum": 0, "bin_counts": [0, 1]}
+    contribution = {"row_count": 1, "numeric": {"x": summary}, "categorical": {"y": {"a": 1}}}
+    for member in members:
+        member.send_json("PUT", "/v1/statistics/kept/contribution?number=1", contribution)
+    admin.request("POST", "/v1/admin/statistics/kept/publish")
+    admin.request("DELETE", "/v1/admin/statistics/cancelled")
+    for path in ("statistics", "statistics/kept"):
+        members[0].request("GET", f"/v1/{path}")
+    invited = [{"member_id": name, "secret_hash": hash_credential(name)} for name in ("a", "b")]
+    admin.send_json("POST", "/v1/admin/invitations", {"members": invited})
+    body = json.dumps(credential := {"credential_hash": hash_credential("own")}).encode()
+    admin.request("PUT", "/v1/invitation?member_id=a", body, {"Authorization": "Bearer a"})
+    admin.request("GET", "/v1/admin/invitations")
+    approved = [credential | {"member_id": "a"}]
+    admin.send_json("POST", "/v1/admin/invitations/approve", {"members": approved})
+    admin.send_json("POST", "/v1/admin/invitations/withdraw", {"member_ids": ["b"]})
+
+
 def test_responses_of_every_route_match_the_description(cluster):
     covered_routes = set()
     member, other, revoked = (
@@ -133,6 +157,7 @@ def test_responses_of_every_route_match_the_description(cluster):
     )
     admin = CheckedApi(cluster.admin_kit, covered_routes)
     assert member.get_json("/v1/openapi.json") == DESCRIPTION
+    call_statistics_and_invitation_routes(admin, [member, other, revoked])
     admin.send_json(
         "PATCH", "/v1/admin/settings?request_id=a", {"paused": True, "release_interval": 1}
     )

@@ -41,7 +41,7 @@ from layerfair.protocol.kit import (
 )
 
 # The longest IDs, escaped as JSON, fill a request's size limit at about 300 members.
-_BATCH_SIZE = 250
+BATCH_SIZE = 250
 
 
 def fetch_member_list(session: AdminSession) -> dict[str, dict[str, Any]]:
@@ -67,7 +67,7 @@ def check_member_exists(member_id: str, known_ids: Collection[str]) -> None:
     )
 
 
-def _lock_kits(session: AdminSession) -> AbstractContextManager[None]:
+def lock_kits(session: AdminSession) -> AbstractContextManager[None]:
     return lock_directory(get_record_directory(session.transport.kit))
 
 
@@ -88,7 +88,7 @@ def _read_replaced_hash(
 
 def issue_named_kit(session: AdminSession, name: str, role: str, directory: Path) -> None:
     """Write a new kit, then register its credential, unless an earlier attempt did both."""
-    with _lock_kits(session):
+    with lock_kits(session):
         replaced_hash = _read_replaced_hash(session, directory, None)
         existing = session.get(CREDENTIALS_PATH)["credentials"]
         if {"name": name, "role": role, "credential_hash": replaced_hash} not in existing:
@@ -134,7 +134,7 @@ def rotate_administrator_credential(session: AdminSession) -> None:
             return connection.read_json("servers")
         return None
 
-    with _lock_kits(session):
+    with lock_kits(session):
         old_kit = session.transport.kit = load_kit(directory)  # Another may have rotated it.
         old_hash = hash_credential(old_kit.credential)
         if not pending_path.exists():
@@ -165,7 +165,7 @@ class KitIssuer:
 
     def add_members(self, member_ids: Sequence[str]) -> list[str]:
         """Return the members whose kits were written. The others were already enrolled."""
-        with _lock_kits(self.session):
+        with lock_kits(self.session):
             return self._add_members(member_ids)
 
     def _add_members(self, member_ids: Sequence[str]) -> list[str]:
@@ -189,14 +189,14 @@ class KitIssuer:
             {"member_id": member_id, "credential_hash": hash_credential(credential)}
             for member_id, credential in credentials.items()
         ]
-        for start in range(0, len(members), _BATCH_SIZE):
-            body = {"members": members[start : start + _BATCH_SIZE]}
+        for start in range(0, len(members), BATCH_SIZE):
+            body = {"members": members[start : start + BATCH_SIZE]}
             self._register("/v1/admin/members", body, credentials)
         self._write_kits(credentials, first_index=len(member_list))
         return list(credentials)
 
     def rotate_credential(self, member_id: str) -> None:
-        with _lock_kits(self.session):
+        with lock_kits(self.session):
             member_list = fetch_member_list(self.session)
             check_member_exists(member_id, member_list)
             credential = self._prepare_credential(member_id)

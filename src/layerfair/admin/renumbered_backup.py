@@ -27,9 +27,16 @@ from layerfair.rounds import keys
 from layerfair.rounds.models import SHARED_PREFIXES, list_model_names, scope_key
 from layerfair.rounds.records import Checkpoint, Published, Update, find_record, get_record
 from layerfair.rounds.releases.records import get_releases
+from layerfair.rounds.statistics import list_contribution_keys
 from layerfair.storage.layout import ObjectReference
 
-_REPLACED_PREFIXES = (keys.CREDENTIALS, keys.SEAL_ORDER, keys.SUSPENSION, keys.STAND_IN_RESULTS)
+_REPLACED_PREFIXES = (
+    keys.CREDENTIALS,
+    keys.SEAL_ORDER,
+    keys.SUSPENSION,
+    keys.STAND_IN_RESULTS,
+    keys.INVITATIONS,  # One may have been used or withdrawn since the backup.
+)
 
 
 def _apply_access_list(
@@ -37,8 +44,8 @@ def _apply_access_list(
 ) -> dict[str, bytes]:
     """Return the renumbered `values` of `snapshot` with `access_list` in force.
 
-    Members that were revoked after the backup lose their pending updates, history and reference,
-    also if they were enrolled again.
+    Members that were revoked after the backup lose their pending updates, history, reference and
+    contributions to statistics, also if they were enrolled again.
     """
     enrollments = {(m.member_id, m.enrolled_at) for m in access_list.members if not m.revoked_at}
     revoked_ids = {
@@ -46,11 +53,12 @@ def _apply_access_list(
         for member in get_access_list(snapshot).members
         if not member.revoked_at and (member.member_id, member.enrolled_at) not in enrollments
     }
-    reference_keys = {keys.build_key(keys.REFERENCES, member_id) for member_id in revoked_ids}
+    deleted_keys = {keys.build_key(keys.REFERENCES, member_id) for member_id in revoked_ids}
+    deleted_keys.update(*(list_contribution_keys(snapshot, member_id) for member_id in revoked_ids))
     values = {
         key: value
         for key, value in values.items()
-        if not key.startswith(_REPLACED_PREFIXES) and key not in reference_keys
+        if not key.startswith(_REPLACED_PREFIXES) and key not in deleted_keys
     }
     for key, value in values.items():
         if key.startswith(keys.ADMISSIONS) and keys.parse_last_part(key) in revoked_ids:

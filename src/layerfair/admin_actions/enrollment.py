@@ -13,6 +13,7 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.kit import MAX_MEMBER_COUNT
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import encode_retired_hashes
+from layerfair.rounds.invitations import get_invitation_key
 from layerfair.rounds.members import list_member_records
 from layerfair.rounds.models import list_model_names, scope_transaction, select_model
 from layerfair.rounds.records import (
@@ -25,6 +26,7 @@ from layerfair.rounds.records import (
     get_revisions,
 )
 from layerfair.rounds.stand_ins import revoke_reference
+from layerfair.rounds.statistics import REQUEST_RANGE, list_contribution_keys
 
 # Only audited actions write these ranges, so the audit log's comparison covers them.
 _RANGES = (
@@ -73,11 +75,13 @@ def add_members(credential_hashes: Mapping[str, str]) -> Action:
         puts = {
             key: value for member in added for key, value in list_member_records(member).items()
         }
-        return Change(
-            Transaction(puts=puts), {"member_ids": [member.member_id for member in added]}
-        )
+        added_ids = [member.member_id for member in added]
+        # The approval of a remaining invitation could undo a later revocation.
+        deletes = [key for key in map(get_invitation_key, added_ids) if snapshot.get(key)]
+        return Change(Transaction(puts=puts, deletes=deletes), {"member_ids": added_ids})
 
-    return Action("member.add", dict(credential_hashes), _RANGES, plan_change)
+    ranges = (*_RANGES, keys.build_range(keys.INVITATIONS))
+    return Action("member.add", dict(credential_hashes), ranges, plan_change)
 
 
 def rotate_credential(member_id: str, credential_hash: str) -> Action:
@@ -101,7 +105,7 @@ def rotate_credential(member_id: str, credential_hash: str) -> Action:
 
 
 def revoke_member(member_id: str) -> Action:
-    """Mark the member as revoked, and delete its credential and its reference.
+    """Mark the member as revoked, and delete its credential, reference and contributions.
 
     The next publication drops the member's history, and its pending updates are rejected, also if
     the ID is enrolled again. Admissions compare the credential, and publications `REVOCATIONS`.
@@ -117,14 +121,18 @@ def revoke_member(member_id: str) -> Action:
                 keys.build_key(keys.MEMBERS, member_id): encode_json(revoked),
                 **encode_retired_hashes(member.credential_hash),
             },
-            deletes=[keys.build_key(keys.CREDENTIALS, member.credential_hash)],
+            deletes=[
+                keys.build_key(keys.CREDENTIALS, member.credential_hash),
+                *list_contribution_keys(snapshot, member_id),
+            ],
         )
         for name in list_model_names(snapshot, includes_retired=False):
             removal = remove_from_rounds(select_model(snapshot, name), [member_id])
             transaction = transaction.merge(scope_transaction(name, removal))
         return Change(transaction, {"member_ids": [member_id]})
 
-    return Action("member.revoke", member_id, _RANGES, plan_change, model_ranges=REMOVAL_RANGES)
+    ranges = (*_RANGES, REQUEST_RANGE)
+    return Action("member.revoke", member_id, ranges, plan_change, model_ranges=REMOVAL_RANGES)
 
 
 def remove_from_rounds(snapshot: Snapshot, member_ids: Sequence[str]) -> Transaction:

@@ -12,6 +12,7 @@ from layerfair.cli import (
     credential,
     demo,
     init,
+    join,
     local_cluster,
     member,
     model,
@@ -20,6 +21,7 @@ from layerfair.cli import (
     report,
     server,
     simulate,
+    statistics,
     status,
     verify,
     worker,
@@ -43,10 +45,13 @@ app.command("local-cluster")(local_cluster.run_local_cluster)
 app.command("status")(status.show_status)
 app.command("report")(report.show_report)
 app.command("audit")(audit.show_audit_log)
+app.command("join")(join.join_deployment)
+app.command("preflight")(join.run_preflight)
 app.add_typer(member.app, name="member")
 app.add_typer(credential.app, name="credential")
 app.add_typer(model.app, name="model")
 app.add_typer(models.app, name="models")
+app.add_typer(statistics.app, name="statistics")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(backup.app, name="backup")
 app.add_typer(move.app, name="move")

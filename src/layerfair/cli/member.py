@@ -6,6 +6,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from layerfair._support.text import format_count
+from layerfair.cli import invitations
+from layerfair.cli.member_arguments import CsvPath, MemberIds, select_member_ids
 from layerfair.cli.member_settings import set_member_settings
 from layerfair.cli.output import format_percentage, format_time, print_json, print_table
 from layerfair.cli.provisioning_options import IdColumn
@@ -26,7 +28,7 @@ if TYPE_CHECKING:
 
 app = typer.Typer(
     no_args_is_help=True,
-    help="Add, list, rotate and revoke members, and publish settings for them.",
+    help="Invite, add, list, rotate and revoke members, and publish settings for them.",
 )
 
 MemberId = Annotated[str, typer.Argument(metavar="MEMBER_ID")]
@@ -51,36 +53,17 @@ def _create_issuer(session: "AdminSession", output_directory: Path | None) -> "K
 
 @app.command("add")
 def add_members(
-    member_ids: Annotated[list[str] | None, typer.Argument(metavar="[MEMBER_ID]...")] = None,
-    csv_path: Annotated[
-        Path | None,
-        typer.Option("--csv", help="A member list, as for init. Known members are skipped."),
-    ] = None,
+    member_ids: MemberIds = None,
+    csv_path: CsvPath = None,
     id_column: IdColumn = None,
     output_directory: OutputDirectory = None,
     kit: KitDirectory = None,
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Enroll members and write their kits. If it is interrupted, run it again."""
-    from layerfair.admin.kits import fetch_member_list
-    from layerfair.cluster.member_list import read_member_list
-
-    named_ids = [validate_member_id(member_id) for member_id in member_ids or ()]
-    if path_ids := [member_id for member_id in named_ids if member_id.lower().endswith(".csv")]:
-        raise ConfigurationError(f"{path_ids[0]!r} looks like a file; pass it with --csv")
-    listed_ids = read_member_list(csv_path, id_column) if csv_path else []
-    if not (requested_ids := list(dict.fromkeys(named_ids + listed_ids))):
-        raise ConfigurationError("name at least one MEMBER_ID, or pass --csv FILE")
     with connect(kit, timeout) as session:
+        requested_ids = select_member_ids(session, member_ids, csv_path, id_column, "add")
         issuer = _create_issuer(session, output_directory)
-        # An out-of-date member list must not undo a revocation.
-        listed_only_ids = set(listed_ids) - set(named_ids)
-        revoked_ids = [
-            member_id
-            for member_id, member in fetch_member_list(session).items()
-            if member["revoked_at"] is not None and member_id in listed_only_ids
-        ]
-        requested_ids = [member_id for member_id in requested_ids if member_id not in revoked_ids]
         added_ids = issuer.add_members(requested_ids)
     if added_ids:
         print_table(
@@ -90,12 +73,7 @@ def add_members(
         typer.echo(
             f"Added {format_count(len(added_ids), 'member')}. Send each its own kit, privately."
         )
-    if revoked_ids:
-        typer.echo(
-            f"Skipped {format_count(len(revoked_ids), 'revoked member')}: "
-            f"{', '.join(map(repr, revoked_ids))}. "
-            "To enroll one again, name it: `layerfair member add MEMBER_ID`."
-        )
+    named_ids = map(validate_member_id, member_ids or ())
     if enrolled_ids := [member_id for member_id in named_ids if member_id not in added_ids]:
         raise ConfigurationError(
             f"already enrolled: {', '.join(map(repr, enrolled_ids))}; "
@@ -187,4 +165,8 @@ def confirm_members(kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_S
     typer.echo(f"Confirmed the access of {format_count(member_count, 'member')}.")
 
 
+app.command("invite")(invitations.invite_members)
+app.command("invitations")(invitations.list_invitations)
+app.command("approve")(invitations.approve_members)
+app.command("uninvite")(invitations.withdraw_invitations)
 app.command("settings")(set_member_settings)

@@ -32,6 +32,7 @@ from layerfair.rounds.records import (
 )
 from layerfair.rounds.releases.records import get_releases
 from layerfair.rounds.stand_ins import list_stand_in_objects
+from layerfair.rounds.statistics import CONTRIBUTION_RANGE, list_contribution_objects
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX, SCANNED_OBJECTS_PER_SECOND
 from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.large_values import (
@@ -105,6 +106,7 @@ async def release_objects(term: Term, checkpoints: CheckpointCache) -> NextWork:
     value_prefixes, revision = await release_replaced_values(term.metadata, term.network)
     shared_ranges = (
         keys.build_range(keys.HOLDS),
+        CONTRIBUTION_RANGE,
         keys.build_range(OBJECT_PREFIX, keys_only=True),
         keys.build_range(OWNER_PREFIX, keys_only=True),
     )
@@ -138,6 +140,7 @@ async def release_objects(term: Term, checkpoints: CheckpointCache) -> NextWork:
     # Each watch has a connection, so a named model's other changes wait for the periodic scan.
     roots += [prefix for prefix in value_prefixes if not keys.MODEL_DATA.startswith(prefix)]
     roots += [scope_key(name, keys.PUBLISHED) for name in list_model_names(snapshot, False)[1:]]
+    roots.append(keys.STATISTICS_REQUESTS)  # A publication deletes the contributions.
     return _wait_for_unreachable_objects(term, snapshot, roots, revision)
 
 
@@ -181,6 +184,7 @@ def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[O
         ),
         *(update.reference for update in list_records(snapshot, keys.ADMISSIONS, Update)),
         *list_stand_in_objects(snapshot),
+        *list_contribution_objects(snapshot),
     ]
     if replacement := find_record(snapshot, keys.REPLACEMENT, Replacement):
         references.append(replacement.model.reference)

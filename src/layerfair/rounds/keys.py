@@ -55,6 +55,12 @@ AUDIT_ENTRIES = "audit/"  # audit.AuditEntry, by number
 AUDIT_REQUESTS = "audit-request/"  # The requests that were applied, by request ID
 HOLDS = "hold/"  # holds.Hold, by backup ID
 LOADED_OBJECTS = "loaded-object/"  # Empty, by object ID, while a restore or a move loads them
+INVITATIONS = "invitation/"  # invitations.StoredInvitation, by member, until it is enrolled
+
+STATISTICS_REQUESTS = "statistics/request/"  # statistics.StoredRequest, by name
+STATISTICS_CONTRIBUTIONS = "statistics/contribution/"  # StoredContribution, by name and member
+STATISTICS_RESULTS = "statistics/result/"  # protocol.statistics.StatisticsResult, by name
+STATISTICS_FINGERPRINTS = "statistics/fingerprints/"  # statistics.Fingerprints, by name
 
 STAND_INS = "stand-in/"  # The prefix of the next five keys, which a model replacement deletes
 REFERENCES = "stand-in/reference/"  # stand_ins.StoredReference, by member

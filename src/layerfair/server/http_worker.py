@@ -21,6 +21,7 @@ from layerfair.server.api import (
     admin_moves,
     downloads,
     final_seal,
+    invitations,
     metrics,
     models,
     move_target,
@@ -28,6 +29,7 @@ from layerfair.server.api import (
     releases,
     reports,
     stand_ins,
+    statistics,
     status,
     updates,
 )
@@ -72,6 +74,8 @@ API_MODULES = (
     admin_model,
     admin_moves,
     models,
+    invitations,
+    statistics,
     metrics,
     openapi,
 )

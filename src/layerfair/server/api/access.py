@@ -46,8 +46,11 @@ _RESTRICTED_ROUTES: dict[CredentialRole, set[str]] = {
         "GET /v1/releases/{number}",
         "GET /v1/candidates",
         "GET /v1/candidates/{number}",
+        "GET /v1/statistics",
+        "GET /v1/statistics/{statistics_name}",
         "GET /v1/admin/audit",
         "GET /v1/admin/credentials",
+        "GET /v1/admin/invitations",
         "GET /v1/admin/members",
         "GET /v1/admin/member-settings",
         "GET /v1/admin/settings",
@@ -69,7 +72,8 @@ async def control_access(request: web.Request, handler: Handler) -> web.StreamRe
     """Authenticate, authorize and rate-limit a request, unless its route is named "public-*".
 
     The handler of a route named "confirming-*" must call `confirm_member` on its first read, or
-    `confirm_caller`. A known member then needs no separate read for its authentication.
+    `confirm_caller`. A known member then needs no separate read for its authentication. That of a
+    route named "invited-*" authenticates the secret of an invitation by itself.
     """
     route, limiter = request.match_info.route, request.app[LIMITER]
     route_name, (scheme, credential_hash) = route.name or "", parse_authorization(request)
@@ -84,6 +88,8 @@ async def control_access(request: web.Request, handler: Handler) -> web.StreamRe
         )
     async with RequestSlot(limiter, credential_hash, request) as slot:
         request[SLOT] = slot
+        if route_name.startswith("invited-"):
+            return await handler(request)
         if caller and caller.member_id and route_name.startswith("confirming-"):
             request[CALLER] = caller
         else:

@@ -2,7 +2,7 @@
 
 import re
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from operator import attrgetter
@@ -67,8 +67,17 @@ routes = web.RouteTableDef()
 BodyType = TypeVar("BodyType", bound=documents.RequestBody)
 
 
-async def _read_body(request: web.Request, body_type: type[BodyType]) -> BodyType:
+async def read_document(request: web.Request, body_type: type[BodyType]) -> BodyType:
     return parse_settings(body_type, await read_json_object(request), "invalid body")
+
+
+def index_by_member(items: Iterable[tuple[str, str]]) -> dict[str, str]:
+    values: dict[str, str] = {}
+    for member_id, value in items:
+        if member_id in values:
+            raise RequestError("invalid_request", f"member {member_id!r} is listed twice")
+        values[member_id] = value
+    return values
 
 
 def parse_token(name: str, text: str) -> str:
@@ -85,7 +94,7 @@ def parse_origin(request: web.Request) -> Origin:
     return get_origin(request, request_id)
 
 
-async def _apply_action(request: web.Request, action: Action) -> web.Response:
+async def apply_shared_action(request: web.Request, action: Action) -> web.Response:
     """Apply an action on the members or credentials, which belong to no model."""
     await apply_action(request.app[NODE].metadata, action, parse_origin(request))
     return web.Response(status=204)
@@ -171,37 +180,36 @@ async def list_members(request: web.Request) -> web.Response:
 
 @routes.post("/v1/admin/members")
 async def add_members(request: web.Request) -> web.Response:
-    credential_hashes: dict[str, str] = {}
-    for member in (await _read_body(request, documents.Enrollment)).members:
-        if member.member_id in credential_hashes:
-            raise RequestError("invalid_request", f"member {member.member_id!r} is listed twice")
-        credential_hashes[member.member_id] = member.credential_hash
-    return await _apply_action(request, enrollment.add_members(credential_hashes))
+    members = (await read_document(request, documents.Enrollment)).members
+    credential_hashes = index_by_member((item.member_id, item.credential_hash) for item in members)
+    return await apply_shared_action(request, enrollment.add_members(credential_hashes))
 
 
 @routes.post("/v1/admin/members/rotate")
 async def rotate_credential(request: web.Request) -> web.Response:
-    body = await _read_body(request, documents.Credential)
+    body = await read_document(request, documents.Credential)
     action = enrollment.rotate_credential(body.member_id, body.credential_hash)
-    return await _apply_action(request, action)
+    return await apply_shared_action(request, action)
 
 
 @routes.post("/v1/admin/members/revoke")
 async def revoke_member(request: web.Request) -> web.Response:
-    body = await _read_body(request, documents.MemberReference)
-    return await _apply_action(request, enrollment.revoke_member(body.member_id))
+    body = await read_document(request, documents.MemberReference)
+    return await apply_shared_action(request, enrollment.revoke_member(body.member_id))
 
 
 @routes.post("/v1/admin/members/confirm")
 async def confirm_members(request: web.Request) -> web.Response:
-    return await _apply_action(request, enrollment.confirm_members())
+    return await apply_shared_action(request, enrollment.confirm_members())
 
 
 @routes.put("/v1/admin/credential")
 async def rotate_administrator_credential(request: web.Request) -> web.Response:
-    credential_hash = (await _read_body(request, documents.AdministratorCredential)).credential_hash
+    credential_hash = (
+        await read_document(request, documents.AdministratorCredential)
+    ).credential_hash
     action = credentials.rotate_own_credential(request[CALLER].credential_key, credential_hash)
-    return await _apply_action(request, action)
+    return await apply_shared_action(request, action)
 
 
 @routes.get("/v1/admin/credentials")
@@ -212,14 +220,14 @@ async def list_credentials(request: web.Request) -> web.Response:
 
 @routes.post("/v1/admin/credentials")
 async def add_credential(request: web.Request) -> web.Response:
-    credential = NamedCredential(**dict(await _read_body(request, documents.NewCredential)))
-    return await _apply_action(request, credentials.add_credential(credential))
+    credential = NamedCredential(**dict(await read_document(request, documents.NewCredential)))
+    return await apply_shared_action(request, credentials.add_credential(credential))
 
 
 @routes.delete("/v1/admin/credentials/{credential_name}")
 async def revoke_credential(request: web.Request) -> web.Response:
     caller_key, name = request[CALLER].credential_key, request.match_info["credential_name"]
-    return await _apply_action(request, credentials.revoke_credential(caller_key, name))
+    return await apply_shared_action(request, credentials.revoke_credential(caller_key, name))
 
 
 async def read_versions(context: ModelContext) -> list[documents.ListedVersion]:
@@ -342,7 +350,10 @@ async def _export_weights(
 
 @routes.post("/v1/admin/releases")
 async def add_release(request: web.Request) -> web.Response:
-    context, body = get_model_context(request), await _read_body(request, documents.ReleaseRequest)
+    context, body = (
+        get_model_context(request),
+        await read_document(request, documents.ReleaseRequest),
+    )
     if body.version is not None and body.candidate is None:
         scores = await _read_scores(context, body.version)
         create_action = partial(release_version, body.version, *scores)
@@ -378,7 +389,7 @@ async def request_rollback(request: web.Request) -> web.Response:
         raise RequestError(
             "invalid_request", "request_id is required, so that a retry does not roll back twice"
         )
-    body = await _read_body(request, documents.Rollback)
+    body = await read_document(request, documents.Rollback)
     create_action = partial(round_control.request_rollback, body.version)
     await _apply_release_action(get_model_context(request), create_action, parse_origin(request))
     return web.Response(status=204)

@@ -6,9 +6,14 @@ from pydantic import AfterValidator, BaseModel, ConfigDict, Field
 
 from layerfair.config import MAX_SERVER_COUNT, SERIAL_PATTERN
 from layerfair.protocol.credentials import CREDENTIAL_NAME_PATTERN, CredentialRole
-from layerfair.protocol.kit import MAX_MEMBER_ID_LENGTH, validate_member_id
+from layerfair.protocol.invitations import (
+    DEFAULT_VALIDITY_SECONDS,
+    MAX_VALIDITY_SECONDS,
+)
+from layerfair.protocol.kit import MAX_MEMBER_COUNT, MAX_MEMBER_ID_LENGTH, validate_member_id
 from layerfair.protocol.moves import MoveState
 from layerfair.protocol.report import Count, Fraction, Headline, Metric, Timestamp
+from layerfair.rounds.invitations import InvitationState
 from layerfair.rounds.refusals import Refusal
 
 # Member IDs are sent in bodies, because URL normalization would change the IDs "." and "..".
@@ -44,6 +49,19 @@ class NewCredential(RequestBody):
 
 class Enrollment(RequestBody):
     members: list[Credential]
+
+
+class InvitedMember(MemberReference):
+    secret_hash: Digest
+
+
+class Invitations(RequestBody):
+    members: list[InvitedMember]
+    validity_seconds: float = Field(default=DEFAULT_VALIDITY_SECONDS, gt=0, le=MAX_VALIDITY_SECONDS)
+
+
+class MemberList(RequestBody):
+    member_ids: list[MemberId] = Field(max_length=MAX_MEMBER_COUNT)
 
 
 class Rollback(RequestBody):
@@ -82,6 +100,18 @@ class ListedMember(BaseModel):
     refusals: list[Refusal] = Field(
         description="Of its uploads since the last acknowledged one, the latest first."
     )
+
+
+class ListedInvitation(BaseModel):
+    """A pending one has the member's credential, and the time and address of its redemption."""
+
+    member_id: str
+    state: InvitationState
+    expires_at: Timestamp
+    credential_hash: Digest | None
+    fingerprint: str | None
+    redeemed_at: Timestamp | None
+    address: str | None
 
 
 class ListedVersion(BaseModel):

@@ -19,7 +19,7 @@ def list_model_routes(routes: Iterable[web.AbstractRouteDef]) -> Iterator[web.Ro
     for route in routes:
         assert isinstance(route, web.RouteDef)  # For the type checker: none is static.
         path, name = add_model_prefix(route.path, "{model_name}"), route.kwargs.get("name")
-        if path != route.path and not (name or "").startswith("public-"):
+        if path != route.path and not (name or "").startswith(("public-", "invited-")):
             options = route.kwargs | ({"name": f"{name}-of-model"} if name else {})
             yield web.RouteDef(route.method, path, route.handler, options)
 

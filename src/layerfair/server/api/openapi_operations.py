@@ -22,6 +22,7 @@ from layerfair.protocol.stand_in_tasks import (
     TASK_PATH,
     UPDATE_PATH,
 )
+from layerfair.protocol.statistics import NAME_PATTERN as STATISTICS_NAME_PATTERN
 from layerfair.protocol.update_ids import MAX_UPDATE_ID_LENGTH
 from layerfair.protocol.uploads import OFFSET_HEADER, PREFIX_DIGEST_HEADER
 from layerfair.server.api.admin import MAX_AUDIT_ENTRY_COUNT
@@ -59,7 +60,7 @@ class Parameter:
 class Operation:
     route: str
     name: str
-    role: Literal["public", "any credential", "member", "administrator"]
+    role: Literal["public", "any credential", "invitation", "member", "administrator"]
     summary: str
     responses: Mapping[int, Content]
     error_codes: Sequence[ErrorCode] = ()
@@ -131,6 +132,7 @@ PATH_PARAMETERS: dict[str, Schema] = {
     "object_id": TOKEN,
     "server_name": STRING,
     "name": {"type": "string", "pattern": f"^{MODEL_NAME_PATTERN}$"},
+    "statistics_name": {"type": "string", "pattern": STATISTICS_NAME_PATTERN},
 }
 
 _MEMBER_OPERATIONS = (
@@ -515,6 +517,73 @@ _MODEL_OPERATIONS = (
     ),
 )  # fmt: skip
 
-OPERATIONS = _MODEL_OPERATIONS + (
-    _MEMBER_OPERATIONS + _RELEASE_OPERATIONS + _ADMINISTRATOR_OPERATIONS + _STAND_IN_OPERATIONS
+_STATISTICS_OPERATIONS = (
+    Operation(
+        "GET /v1/statistics", "listStatistics", "any credential",
+        "List the requests for statistics", {200: _as_list("statistics", "StatisticsStatus")},
+    ),
+    Operation(
+        "GET /v1/statistics/{statistics_name}", "getStatistics", "any credential",
+        "Get a request, and its result once that is published",
+        {200: _as_json("StatisticsDetails")}, ["not_found"],
+    ),
+    Operation(
+        "PUT /v1/statistics/{statistics_name}/contribution", "putContribution", "member",
+        "Send the summary of the caller's table. A repetition changes nothing",
+        _NO_CONTENT, ["not_found", "conflict", "length_required", "insufficient_storage"],
+        [Parameter("query", "number", COUNT, "1, or to replace: `contribution_number` + 1.")],
+        _as_json("Contribution"),
+    ),
+    Operation(
+        "PUT /v1/admin/statistics/{statistics_name}", "requestStatistics", "administrator",
+        "Ask the members for statistics",
+        _NO_CONTENT, ["conflict"], [_REQUEST_ID], _as_json("StatisticsRequest"),
+    ),
+    Operation(
+        "DELETE /v1/admin/statistics/{statistics_name}", "cancelStatistics", "administrator",
+        "End an unpublished request, and delete its contributions",
+        _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID],
+    ),
+    Operation(
+        "POST /v1/admin/statistics/{statistics_name}/publish", "publishStatistics",
+        "administrator", "Pool the contributions, unless the result is published",
+        _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID],
+    ),
+)  # fmt: skip
+
+_INVITATION_OPERATIONS = (
+    Operation(
+        "PUT /v1/invitation", "redeemInvitation", "invitation",
+        "With an invitation's secret as the credential, request the approval of a new one",
+        _NO_CONTENT, ["conflict"], [Parameter("query", "member_id", STRING, "As invited.", True)],
+        _as_json("AdministratorCredential"),
+    ),
+    Operation(
+        "GET /v1/admin/invitations", "listInvitations", "administrator", "List the invitations",
+        {200: _as_list("invitations", "ListedInvitation")},
+    ),
+    Operation(
+        "POST /v1/admin/invitations", "inviteMembers", "administrator", "Invite all or none",
+        _NO_CONTENT, ["conflict"], [_REQUEST_ID], _as_json("Invitations"),
+    ),
+    Operation(
+        "POST /v1/admin/invitations/approve", "approveMembers", "administrator",
+        "Enroll all or none, with the credentials of their pending invitations",
+        _NO_CONTENT, ["conflict"], [_REQUEST_ID], _as_json("Enrollment"),
+    ),
+    Operation(
+        "POST /v1/admin/invitations/withdraw", "withdrawInvitations", "administrator",
+        "Delete invitations in any state",
+        _NO_CONTENT, ["not_found"], [_REQUEST_ID], _as_json("MemberList"),
+    ),
+)  # fmt: skip
+
+OPERATIONS = (
+    _MODEL_OPERATIONS
+    + _MEMBER_OPERATIONS
+    + _RELEASE_OPERATIONS
+    + _ADMINISTRATOR_OPERATIONS
+    + _STAND_IN_OPERATIONS
+    + _STATISTICS_OPERATIONS
+    + _INVITATION_OPERATIONS
 )

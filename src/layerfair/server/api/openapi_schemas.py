@@ -18,6 +18,12 @@ from layerfair.protocol.releases import (
 )
 from layerfair.protocol.report import Count, ListedSummary, Report
 from layerfair.protocol.stand_in_tasks import StandInResult, StandInTask
+from layerfair.protocol.statistics import (
+    Contribution,
+    StatisticsDetails,
+    StatisticsRequest,
+    StatisticsStatus,
+)
 from layerfair.protocol.status import Status
 from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.member_settings import NAME_PATTERN
@@ -95,10 +101,17 @@ SCHEMAS: dict[str, Schema] = {
         NamedCredential,
         StandInTask,
         StandInResult,
+        StatisticsRequest,
+        StatisticsStatus,
+        StatisticsDetails,
+        Contribution,
         documents.AdministratorCredential,
         documents.Enrollment,
+        documents.Invitations,
+        documents.ListedInvitation,
         documents.ListedMember,
         documents.ListedVersion,
+        documents.MemberList,
         documents.MemberReference,
         documents.NewCredential,
         documents.MoveChange,

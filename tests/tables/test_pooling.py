@@ -1,0 +1,146 @@
+"""Pooled statistics against those of the pooled rows, and what a result withholds."""
+
+import itertools
+import statistics
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from layerfair.aggregation.differencing import can_isolate_members
+from layerfair.aggregation.table_statistics import StatisticsPool
+from layerfair.errors import ConfigurationError
+from layerfair.protocol.statistics import Contribution, StatisticsRequest, parse_document
+from layerfair.tables import read_table
+from layerfair.tables.summary import summarize_table
+
+
+def pool_tables(tables, **fields):
+    pool = StatisticsPool(request := StatisticsRequest(min_member_count=3, **fields))
+    for columns in tables:
+        frame = pd.DataFrame(columns)
+        table = read_table(frame, request.numeric_columns, request.categorical_columns)
+        (contribution := summarize_table(table, request)).check_against(request)
+        pool.add_contribution(contribution)
+    return pool.compute_result()
+
+
+@pytest.mark.parametrize(("offset", "scale"), [(0, 1), (1e12, 1e-2), (-1e90, 1e85), (5, 0)])
+def test_mean_and_variance_are_exact_in_any_order(offset, scale):
+    generator = np.random.default_rng(0)
+    columns = [
+        offset + scale * generator.normal(index % 3, 1, size)
+        for index, size in enumerate([5000, 1, 2, 30, 7, 400])
+    ]
+    values = np.concatenate(columns).tolist()
+    tables = [{"x": [*column, np.nan]} for column in columns]
+    result = pool_tables(tables, numeric_columns=["x"])
+    assert result == pool_tables(tables[::-1], numeric_columns=["x"])
+    pooled = result.numeric["x"]
+    assert (result.row_count, pooled.count, pooled.missing_count) == (5446, 5440, 6)
+    # The standard library computes these with exact fractions.
+    assert pooled.mean == pytest.approx(statistics.mean(values), rel=1e-14)
+    assert pooled.variance == pytest.approx(statistics.pvariance(values), rel=1e-13, abs=0)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_every_bin_is_exact_and_has_the_minimum_of_members(seed):
+    generator = np.random.default_rng(seed)
+    columns = [generator.normal(10, 4, generator.integers(1, 9)).round() for _ in range(6)]
+    result = pool_tables(
+        [{"x": column} for column in columns],
+        numeric_columns=["x"],
+        histogram_edges={"x": list(range(0, 21, 2))},
+    )
+    histogram = result.numeric["x"].histogram
+    counts = np.array([np.histogram(c, [-np.inf, *histogram.edges, np.inf])[0] for c in columns])
+    assert histogram.counts == counts.sum(0).tolist()
+    assert (counts > 0).sum(0).min() >= 3
+    assert histogram.edges
+
+
+def test_histogram_does_not_locate_one_members_extremes():
+    def compute_histogram(minimum, maximum):
+        tables = [{"x": [45, 55]}, {"x": [45, 55]}, {"x": [45, 55, minimum, maximum]}]
+        edges = {"x": list(range(0, 101, 10))}
+        return pool_tables(tables, numeric_columns=["x"], histogram_edges=edges).numeric["x"]
+
+    assert compute_histogram(-5, 65).histogram == compute_histogram(25, 1e6).histogram
+
+
+def test_categories_and_columns_of_too_few_members_are_withheld():
+    tables = [
+        {"kind": ["a", "b", *["secret"] * 900], "x": 1.0, "y": "only"},
+        {"kind": ["a", "b", "secret", None], "x": 2.0, "y": None},
+        {"kind": ["a", "b", "b"], "x": None, "y": None},
+    ]
+    result = pool_tables(tables, numeric_columns=["x"], categorical_columns=["kind", "y"])
+    assert (result.numeric, result.withheld_columns) == ({}, ["x", "y"])
+    assert result.categorical["kind"].model_dump() == {
+        "count": 908,
+        "missing_count": 1,
+        "frequencies": {"b": 4, "a": 3},
+        "other_count": 901,
+    }
+
+
+@pytest.mark.parametrize(
+    ("results", "is_unsafe"),
+    [
+        (["abcd"], False),
+        (["abcd", "abcd"], False),
+        (["abcd", "abcde"], True),
+        (["abcd", "abcD"], True),
+        (["abcd", "abcdefg"], False),
+        (["abcd", "ABCd"], False),
+        (["abc", "def", "abcdefg"], True),
+    ],
+)
+def test_differences_of_results(results, is_unsafe):
+    assert can_isolate_members(results, 3) == is_unsafe
+
+
+def test_no_small_combination_of_accepted_results_isolates_members():
+    generator, accepted_count = np.random.default_rng(0), 0
+    coefficients = np.array([c for c in itertools.product(range(-2, 3), repeat=3) if any(c)])
+    for _ in range(300):
+        incidence = generator.random((3, 12)) < generator.uniform(0.4, 0.9)
+        if not can_isolate_members([map(str, np.flatnonzero(row)) for row in incidence], 3):
+            accepted_count += 1
+            assert not {1, 2} & set(np.count_nonzero(coefficients @ incidence, axis=1))
+    assert accepted_count > 0
+
+
+@pytest.mark.parametrize(
+    ("document", "message"),
+    [
+        ("{}", "it has 0 columns"),
+        ('{"numeric_columns": "x"}', "numeric_columns = 'x'"),
+        ('{"numeric_columns": ["x"], "categorical_columns": ["X "]}', "'x' is listed twice"),
+        ('{"numeric_columns": ["x"], "histogram_edges": {"x": [2, 2]}}', "increase strictly"),
+        ('{"numeric_columns": ["x"], "histogram_edges": {"x": [NaN]}}', "edges.x.0 = nan"),
+        ('{"numeric_columns": ["x"], "histogram_edges": {"y": [1]}}', "'y' has histogram edges"),
+        ('{"numeric_columns": ["x"], "min_member_count": 2}', "min_member_count = 2"),
+    ],
+)
+def test_invalid_request_is_refused_with_its_cause(document, message):
+    with pytest.raises(ConfigurationError, match=message):
+        parse_document(StatisticsRequest, document, "the request")
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [({"count": 3}, "3 values, and row_count is 2"), ({"bin_counts": [1, 0]}, "with the sum 1")],
+)
+def test_inconsistent_contribution_is_refused(changes, message):
+    request = StatisticsRequest(numeric_columns=["x"], histogram_edges={"x": [0]})
+    summary = {"count": 2, "mean": 0, "squared_deviation_sum": 2, "bin_counts": [1, 1]}
+    with pytest.raises(ConfigurationError, match=message):
+        Contribution(row_count=2, numeric={"x": summary | changes}).check_against(request)
+    with pytest.raises(ConfigurationError, match="differ in the numeric column 'x'"):
+        Contribution(row_count=2).check_against(request)
+
+
+def test_column_of_identifiers_is_refused_before_it_is_sent():
+    with pytest.raises(ConfigurationError, match="Column 'id' has 30000 categories"):
+        pool_tables([{"id": range(30_000)}], categorical_columns=["id"])

@@ -1,0 +1,109 @@
+"""Tables as spreadsheets, databases and people save them."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from layerfair.errors import ConfigurationError
+from layerfair.tables import Preprocessing, read_table
+
+PLAIN = "id,amount,channel\n1,1234.5,web\n2,,007\n3,-0.25,\n4,7,NA\n"
+EXPECTED = pd.DataFrame({"amount": [1234.5, np.nan, -0.25, 7], "channel": ["web", "007", "", "NA"]})
+
+
+def read_text(tmp_path, text, encoding="utf-8", **options):
+    (path := tmp_path / "table.csv").write_bytes(text.encode(encoding))
+    return read_table(path, ["amount"], ["channel"], **options)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        PLAIN,
+        "\ufeff" + PLAIN.replace("\n", "\r\n"),
+        '\ufeff"amount","channel"\n1234.5,web\n,007\n-0.25,\n7,NA',
+        PLAIN.replace(",", ";").replace(".", ","),
+        PLAIN.replace(",", ";").replace(".", ",").replace("1234", "1.234"),
+        PLAIN.replace(",", "\t"),
+        PLAIN.replace("1234.5", '"$1,234.50"').replace("-0.25", "($0.25)"),
+        PLAIN.replace(",", ", "),
+        PLAIN.replace("1234.5", '"1,234.50"').replace("2,,", "2,N/A,").replace("-", "\u2212"),
+        "Transactions, March\n\n" + PLAIN.replace("amount", " Amount ") + ",,\n\n",
+        "sep=;\n" + PLAIN.replace(",", ";"),
+        PLAIN.replace("3,", "\nid,amount,channel\n3,"),
+        PLAIN.replace("\n", ",\n"),
+    ],
+)
+def test_spellings_of_a_csv_file_give_the_same_table(tmp_path, text):
+    pd.testing.assert_frame_equal(read_text(tmp_path, text), EXPECTED)
+
+
+def test_workbook_is_read_from_the_sheet_with_the_columns(tmp_path):
+    with pd.ExcelWriter(path := tmp_path / "table.xlsx") as writer:
+        pd.DataFrame({"note": ["March"]}).to_excel(writer, sheet_name="Notes")
+        EXPECTED.to_excel(writer, sheet_name="Rows", startrow=2)
+    pd.testing.assert_frame_equal(read_table(path, ["amount"], ["channel"]), EXPECTED)
+    with pd.ExcelWriter(path, mode="a") as writer:
+        EXPECTED.to_excel(writer, sheet_name="April")
+    with pytest.raises(ConfigurationError, match=r"the sheets \['Rows', 'April'\]"):
+        read_table(path, ["amount"])
+
+
+def test_categories_are_the_same_from_a_dataframe_and_from_its_csv_file(tmp_path):
+    frame = pd.DataFrame({"code": [5411, None, 12], "flag": [True, False, True], "n": [1, 2, 3]})
+    frame.to_csv(path := tmp_path / "table.csv")
+    for source in (frame, path):
+        table = read_table(source, categorical_columns=["code", "flag", "n"])
+        assert table.to_numpy().tolist() == [
+            ["5411", "true", "1"],
+            ["", "false", "2"],
+            ["12", "true", "3"],
+        ]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("", "the table is empty"),
+        (PLAIN.replace("amount", "amt"), "no columns are named 'amount'; the header is .*'amt'"),
+        (PLAIN.replace("id", "AMOUNT"), "2 columns are named 'amount'"),
+        (PLAIN.replace(",7,", ",7 kg,"), r"row 5 has '7 kg' in column 'amount', which is not a n"),
+        (PLAIN.replace(",7,", ",inf,"), "row 5 has 'inf'"),
+        (PLAIN.replace(",7,", ",1e200,"), "row 5 .* exceeds 1e"),
+        (PLAIN.replace(",7,", ',"7,5",'), "row 5 has '7,5'"),
+        (PLAIN.replace("1234.5", "1,234.5"), "line 2"),
+        (PLAIN + "5,1", "row 6 has 2 of the header's 3 cells"),
+        (PLAIN + "Total,1241.25,\n", r"row 6 \('Total'\) looks like a summary"),
+        (PLAIN.replace("web", '"web'), "cannot read the table"),
+        ("amount;channel\n1.234;web\n", "row 2 has '1.234' .* is ambiguous"),
+        ('amount,channel\n"1,234",web\n', "row 2 has '1,234' .* is ambiguous"),
+    ],
+)
+def test_doubtful_table_is_refused_with_its_cause(tmp_path, text, message):
+    with pytest.raises(ConfigurationError, match=f"table.csv: .*{message}"):
+        read_text(tmp_path, text)
+
+
+def test_options_resolve_the_decimal_mark_and_the_encoding(tmp_path):
+    text = "amount;channel\n1.234;caf\u00e9\n"
+    with pytest.raises(ConfigurationError, match="not utf-8 text"):
+        read_text(tmp_path, text, "cp1252")
+    for decimal, amount in ((",", 1234), (".", 1.234)):
+        table = read_table(
+            tmp_path / "table.csv", ["amount"], ["channel"], decimal=decimal, encoding="cp1252"
+        )
+        assert table.to_numpy().tolist() == [[amount, "caf\u00e9"]]
+
+
+def test_preprocessing_standardizes_and_encodes_in_a_fixed_order():
+    preprocessing = Preprocessing(
+        standardizations={"amount": {"mean": 7, "scale": 0.5}},
+        vocabularies={"channel": ["007", "web"]},
+    )
+    preprocessing = Preprocessing.from_json(preprocessing.to_json())
+    assert preprocessing.feature_names == ["amount", "channel=007", "channel=web"]
+    features = preprocessing.transform(EXPECTED.iloc[:, ::-1].set_axis([9, 9, 3, 1]))
+    assert features.dtype == np.float32
+    assert features.tolist() == [[2455, 0, 1], [0, 1, 0], [-14.5, 0, 0], [0, 0, 0]]
+    with pytest.raises(ConfigurationError, match=r"standardizations\.amount\.scale = 0"):
+        Preprocessing.from_json(preprocessing.to_json().replace(b"0.5", b"0"))
