@@ -105,6 +105,7 @@ class RoundSettings(Settings):
     min_updates: Count = 1
     max_staleness: int = Field(default=DEFAULT_MAX_STALENESS, ge=0)
     retained_versions: Count = DEFAULT_RETAINED_VERSIONS
+    retained_releases: Count = 100
     strategy: Strategy = DEFAULT_STRATEGY
     priority_exponent: float = _create_policy_field("priority_exponent")
     max_step_ratio: float = _create_policy_field("max_step_ratio")

@@ -195,6 +195,12 @@ def test_responses_of_every_route_match_the_description(cluster):
     other.request("GET", "/v1/status")
     admin.send_json("POST", "/v1/admin/releases", {"version": 1})
     admin.request("GET", "/v1/admin/releases/1/model")
+    member.request("GET", "/v1/releases/1/model?offset=1")
+    member.request("GET", "/v1/retained-releases")
+    admin.request("PUT", "/v1/admin/attachments/vocabulary.txt?request_id=v", b"card\n")
+    admin.request("DELETE", "/v1/admin/attachments/vocabulary.txt")
+    attachment = member.get_json("/v1/attachments")["attachments"][0]
+    member.request("GET", f"/v1/attachments/{attachment['digest']}")
     rows = {"0": np.random.default_rng(0).standard_normal((1000, 16), np.float32)}
     reference = build_reference(rows, lambda inputs: inputs["0"][:, :4], "values", 1)
     member.request("PUT", "/v1/reference", encode_reference(reference))

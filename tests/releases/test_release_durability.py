@@ -67,7 +67,8 @@ def test_restored_status_has_the_latest_own_evaluation_of_the_release(tmp_path):
 
 
 def test_old_releases_keep_only_their_reports(driver, cluster):
-    run_command(cluster.admin_kit, "cluster", "set", "release_interval=1", "retained_versions=1")
+    settings = ("release_interval=1", "retained_versions=1", "retained_releases=1")
+    run_command(cluster.admin_kit, "cluster", "set", *settings)
     digests = [driver.decide_candidate()["digest"] for _ in range(26)]
 
     def count_stored():

@@ -14,7 +14,6 @@ from typing import TypeVar
 from layerfair._support.files import create_directory, sync_path
 from layerfair._support.serialization import decode_json
 from layerfair.admin.access import save_access_list
-from layerfair.admin.downloads import download_file
 from layerfair.admin.session import AdminSession, open_session
 from layerfair.backup.manifest import (
     CHECKSUMS_NAME,
@@ -30,6 +29,7 @@ from layerfair.backup.manifest import (
 from layerfair.backup.seal_order import encode_backup_message
 from layerfair.client.call import Call
 from layerfair.client.errors import ApiError, AuthenticationError
+from layerfair.client.file_download import download_file
 from layerfair.client.state import lock_file
 from layerfair.cluster.locks import LOCK_FILE_NAME
 from layerfair.cluster.provisioning import Deployment
@@ -134,7 +134,7 @@ class SnapshotSource:
 
     def download_object(self, reference: ObjectReference, path: Path) -> str:
         source = f"{self._target}/objects/{reference.object_id}"
-        return download_file(self.session, source, reference.size, path)
+        return download_file(self.session.transport, source, reference.size, path)
 
     def copy_snapshot(
         self,

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from layerfair.cli import (
+    attachment,
     audit,
     backup,
     cluster,
@@ -18,6 +19,7 @@ from layerfair.cli import (
     model,
     models,
     move,
+    release,
     report,
     server,
     simulate,
@@ -52,6 +54,8 @@ app.add_typer(credential.app, name="credential")
 app.add_typer(model.app, name="model")
 app.add_typer(models.app, name="models")
 app.add_typer(statistics.app, name="statistics")
+app.add_typer(release.app, name="release")
+app.add_typer(attachment.app, name="attachment")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(backup.app, name="backup")
 app.add_typer(move.app, name="move")

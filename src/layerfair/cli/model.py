@@ -116,7 +116,7 @@ def export_model(
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Save a version or the release as a safetensors file, verified against its digest."""
-    from layerfair.admin.downloads import download_file
+    from layerfair.client.file_download import download_file
     from layerfair.tensors.model_file import save_missing_metadata, save_transformers_copy
 
     if is_best and version is not None:
@@ -144,7 +144,8 @@ def export_model(
         latest_metadata = session.get(f"/v1/admin/versions/{latest_version}/schema")["metadata"]
         try:
             target = f"/v1/admin/{kind}s/{number}/model"
-            if (digest := download_file(session, target, size, partial_path)) != expected_digest:
+            digest = download_file(session.transport, target, size, partial_path)
+            if digest != expected_digest:
                 raise LayerfairError(f"received SHA-256 {digest}, expected {expected_digest}")
             partial_path.replace(path)
             sync_path(path.parent)

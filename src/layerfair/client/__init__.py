@@ -22,8 +22,10 @@ from layerfair.protocol.receipts import Receipt
 
 if TYPE_CHECKING:
     from layerfair.client.api import Client
+    from layerfair.client.attachments import fetch_attachments
     from layerfair.client.best_versions import BestVersion, load_best_version
     from layerfair.client.download import Model
+    from layerfair.client.release_export import export_release
     from layerfair.client.releases import Candidate, Release
 
 __all__ = [
@@ -45,6 +47,8 @@ __all__ = [
     "TransferProgress",
     "Transport",
     "UpdateIdConflictError",
+    "export_release",
+    "fetch_attachments",
     "get_requested_metric",
     "load_best_version",
 ]
@@ -56,6 +60,8 @@ _MODULE_BY_NAME = {
     "Client": "api",
     "Model": "download",
     "Release": "releases",
+    "export_release": "release_export",
+    "fetch_attachments": "attachments",
     "load_best_version": "best_versions",
 }
 

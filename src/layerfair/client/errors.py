@@ -21,6 +21,13 @@ class ModelVersionError(LayerfairError):
 class NoReleaseError(LayerfairError):
     """The deployment has no release yet."""
 
+    def __init__(
+        self,
+        message: str = "there is no release yet; the first follows once members have evaluated a "
+        "candidate, or an administrator has run `layerfair model release VERSION`",
+    ) -> None:
+        super().__init__(message)
+
 
 class DamagedFileError(ConfigurationError):
     """A file in the state directory does not have the content that was written."""

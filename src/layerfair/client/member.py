@@ -16,6 +16,7 @@ from typing import Any, Literal, TypedDict, Unpack
 
 from layerfair._support.files import delete_file
 from layerfair.client.api import Client
+from layerfair.client.attachments import check_attachments
 from layerfair.client.best_versions import delete_discarded_versions, keep_version
 from layerfair.client.comparison import (
     compare_candidate,
@@ -85,6 +86,8 @@ class MemberOptions(TypedDict, total=False):
     settings: dict[str, Any]
     """Default values. Before each version, the operator's settings are merged into this dict.
     The defaults return when the loop ends."""
+    attachments: Mapping[str, bytes] | None
+    """The result of `fetch_attachments` that prepared the rows. The loop raises once it changes."""
     initial_local_tensors: Literal["published", "module"]
     """Where trainable local tensors get their values, until they have been saved."""
     substitute_local_tensors: bool
@@ -154,6 +157,7 @@ def iterate_versions(
             keep_best_of,
             settings,
             options.get("substitute_local_tensors", False),
+            options.get("attachments"),
         )
         versions = loop.run(once, options.get("evaluate_candidates", True))
         yield from iterate_exclusively(client.transport.state_directory, versions, once)
@@ -171,6 +175,7 @@ class _MemberLoop:
     keep_best_of: int | None
     settings: dict[str, Any]
     may_substitute_tensors: bool
+    attachments: Mapping[str, bytes] | None
     default_settings: dict[str, Any] = field(default_factory=dict)
     rejection_counts: Counter[int] = field(default_factory=Counter)
     """By version: the updates that were rejected while their round was open."""
@@ -295,6 +300,8 @@ class _MemberLoop:
             raise
 
     def _load_model(self, model: Model) -> Model:
+        if self.attachments is not None:
+            check_attachments(self.client.transport, self.attachments)
         self.settings.clear()
         self.settings.update({**self.default_settings, **model.settings})
         return self.local_model.load_weights(model)

@@ -23,6 +23,7 @@ _COMMENTS = {
     "min_updates": "A round stays open until this many members have sent an update.",
     "max_staleness": "An update trained on a model more than this many versions old is refused.",
     "retained_versions": "Model versions to keep, besides pinned ones.",
+    "retained_releases": "Releases whose weights are kept, including the current one.",
     "strategy": '"projected", "min-norm" (the FedLF paper), or "average" for a plain mean.',
     "priority_exponent": "A member counts as (its loss / the median loss) to this power.",
     "max_step_ratio": "The longest step, in typical norms of the members' updates.",

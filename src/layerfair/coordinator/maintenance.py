@@ -14,6 +14,7 @@ from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.release_archiving import archive_release_reports
 from layerfair.coordinator.retention import (
     IntentCollector,
+    expire_releases,
     expire_versions,
     get_intent_check_seconds,
     release_objects,
@@ -38,6 +39,7 @@ async def run_maintenance(
     decider = CandidateDecider(term, reader, RoundLookup(term.metadata, index))
     tasks: dict[str, tuple[Step, float]] = {
         "retention": (partial(expire_versions, term), _MIN_INTERVAL_SECONDS),
+        "expiring releases": (partial(expire_releases, term), _MIN_INTERVAL_SECONDS),
         "archiving": (partial(archive_rounds, term), _MIN_INTERVAL_SECONDS),
         "repairing the archive": (ArchiveRepair(term, index).repair_if_due, _MIN_INTERVAL_SECONDS),
         "archiving releases": (partial(archive_release_reports, term), _MIN_INTERVAL_SECONDS),

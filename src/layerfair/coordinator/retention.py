@@ -30,7 +30,7 @@ from layerfair.rounds.records import (
     get_settings,
     list_records,
 )
-from layerfair.rounds.releases.records import get_releases
+from layerfair.rounds.releases.records import get_releases, list_retained_releases
 from layerfair.rounds.stand_ins import list_stand_in_objects
 from layerfair.rounds.statistics import CONTRIBUTION_RANGE, list_contribution_objects
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX, SCANNED_OBJECTS_PER_SECOND
@@ -48,6 +48,7 @@ _ROOT_KEYS = (keys.PUBLISHED, keys.ARCHIVE, keys.REPLACEMENT, keys.RELEASES, key
 _MODEL_RANGES = (
     *_ROOT_KEYS,
     keys.build_range(keys.VERSIONS),
+    keys.build_range(keys.RETAINED_RELEASES),
     keys.build_range(keys.ADMISSIONS),
     keys.build_range(keys.STAND_INS),
 )
@@ -81,6 +82,19 @@ async def expire_versions(term: Term) -> NextWork:
             Transaction(get_revisions(snapshot, *compared_keys, *expired), deletes=expired)
         )
     input_keys = (*compared_keys, keys.PUBLISHED, keys.VERSIONS)
+    return term.metadata.wait_for_change(input_keys, snapshot.revision)
+
+
+async def expire_releases(term: Term) -> NextWork:
+    """Drop the weights of the releases beyond `retained_releases`, or await a change."""
+    records = keys.build_range(keys.RETAINED_RELEASES, keys_only=True)
+    snapshot = await term.metadata.read(*keys.SETTINGS_KEYS, records)
+    entries = snapshot.list(keys.RETAINED_RELEASES)[: -get_settings(snapshot).retained_releases]
+    if expired := [entry.key for entry in entries[:_MAX_DELETES]]:
+        await confirm_snapshot(term.network, snapshot)
+        revisions = get_revisions(snapshot, *keys.SETTINGS_KEYS)
+        await term.commit(Transaction(revisions, deletes=expired))
+    input_keys = (*keys.SETTINGS_KEYS, keys.RETAINED_RELEASES)
     return term.metadata.wait_for_change(input_keys, snapshot.revision)
 
 
@@ -137,6 +151,7 @@ async def release_objects(term: Term, checkpoints: CheckpointCache) -> NextWork:
     if failure:
         raise failure
     roots = [*_ROOT_KEYS, keys.VERSIONS, keys.HOLDS, keys.REFERENCE_DELETION, keys.MODELS]
+    roots.append(keys.RETAINED_RELEASES)
     # Each watch has a connection, so a named model's other changes wait for the periodic scan.
     roots += [prefix for prefix in value_prefixes if not keys.MODEL_DATA.startswith(prefix)]
     roots += [scope_key(name, keys.PUBLISHED) for name in list_model_names(snapshot, False)[1:]]
@@ -176,6 +191,7 @@ def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[O
         *(step.file.reference for step in published.steps),
         *checkpoint.history.values(),
         *(file.reference for file in get_releases(snapshot).list_files()),
+        *(release.model.reference for release in list_retained_releases(snapshot)),
         *(segment.reference for segment in get_release_archive(snapshot).segments),
         *(segment.reference for segment in get_archive(snapshot).segments),
         *(

@@ -5,6 +5,8 @@ These types also generate the OpenAPI schemas.
 
 from typing import Literal
 
+from typing_extensions import TypedDict
+
 from layerfair.protocol.report import (
     Count,
     MemberResult,
@@ -73,3 +75,13 @@ class CandidateReport(CandidateSummary, MemberResults):
     """The response of `GET /v1/candidates/{number}`."""
 
     release_members: dict[str, MemberResult]
+
+
+class RetainedRelease(TypedDict):
+    """A release whose weights are stored."""
+
+    number: Count
+    version: Count
+    digest: str
+    size_bytes: Count
+    released_at: Timestamp

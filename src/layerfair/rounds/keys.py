@@ -29,6 +29,7 @@ RELEASES = "releases"  # releases.Releases
 DECISION_STATE = "decision-state"  # aggregation.releases.ReleaseState
 CANDIDATE_EVALUATED = "candidate-evaluated"  # Rewritten by every evaluation of a candidate
 RELEASE_ARCHIVE = "release-archive"  # Archive, of the reports of old releases
+ATTACHMENTS = "attachments"  # A list of protocol.attachments.Attachment, oldest first
 INTENT_MARK = "intent-mark"  # When it was written. Intents of earlier revisions time out together.
 AUDIT_COUNT = "audit-count"  # The number of the last audit entry
 
@@ -51,6 +52,8 @@ CANDIDATE_EVALUATIONS = "candidate-evaluation/"  # EvaluationPair, by member, wh
 RELEASE_EVALUATIONS = "release-evaluation/"  # The latest ReleaseEvaluation, by member
 CANDIDATE_RESULTS = "candidate-results/"  # CandidateResults of recent candidates, by number
 RELEASE_RESULTS = "release-results/"  # ReleaseResults, by number, until they are archived
+RETAINED_RELEASES = "retained-release/"  # releases.Release, by number, while its weights are kept
+ATTACHMENT_CONTENTS = "attachment-content/"  # Base64, by SHA-256 digest
 AUDIT_ENTRIES = "audit/"  # audit.AuditEntry, by number
 AUDIT_REQUESTS = "audit-request/"  # The requests that were applied, by request ID
 HOLDS = "hold/"  # holds.Hold, by backup ID

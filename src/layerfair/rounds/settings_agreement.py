@@ -22,6 +22,7 @@ _SAFE_VALUES = {"report_visibility": "anonymous"}
 # release can be undone, and "manual" sorts after "automatic".
 _CHOICE_FUNCTIONS: dict[str, Callable[[list[Any]], Any]] = {
     "retained_versions": max,
+    "retained_releases": max,
     "release_approval": max,
 }
 

@@ -1,5 +1,7 @@
 """Join a federation with a PyTorch module. See docs/members.md."""
 
+from typing import TYPE_CHECKING, Any
+
 from layerfair.torch.evaluation import evaluate_classifier
 from layerfair.torch.initial_model import save_initial_model
 from layerfair.torch.member import (
@@ -12,6 +14,9 @@ from layerfair.torch.member import (
 from layerfair.torch.recorded_update import record_update
 from layerfair.torch.worker.remote import run_worker
 
+if TYPE_CHECKING:
+    from layerfair.torch.scorer import update_scorer
+
 __all__ = [
     "evaluate_classifier",
     "iterate_rounds",
@@ -22,4 +27,13 @@ __all__ = [
     "run_member",
     "run_worker",
     "save_initial_model",
+    "update_scorer",
 ]
+
+
+def __getattr__(name: str) -> Any:
+    if name != "update_scorer":
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    from layerfair.torch.scorer import update_scorer  # Training does not wait for SciPy's import.
+
+    return update_scorer

@@ -10,7 +10,7 @@ from typing import Any, Self, TypeVar, Unpack
 
 from torch import nn
 
-from layerfair.client import Client, NoReleaseError
+from layerfair.client import Client, NoReleaseError, Release
 from layerfair.client.best_versions import find_state_directory, load_best_version
 from layerfair.client.local_tensors import find_release_tensors
 from layerfair.client.member import MemberOptions, get_update_direction, iterate_versions
@@ -174,32 +174,33 @@ def load_released_model(
     `local_tensors` get the values with which the member loop evaluated the release, or else
     their latest values.
     """
-    get_remaining_seconds = _start_timer(timeout)
     with Client(kit_directory, state_directory=state_directory, model_name=model_name) as client:
-        release, directory = client.fetch_release(timeout), client.transport.state_directory
-        if release is None:
-            raise NoReleaseError(
-                "there is no release yet; the first follows once members have evaluated a "
-                "candidate, or an administrator has run `layerfair model release VERSION`"
-            )
-        state = ModuleState(model, local_tensors, directory)
-        try:
-            state.check_shared_layout(release.published_weights)
-        except InvalidModelError as error:
-            first_version = (
-                client.get_status(get_remaining_seconds()).get("replacement_version") or 0
-            )
-            if first_version <= release.version:
-                raise
-            raise InvalidModelError(
-                f"release {release.number} (version {release.version}) does not fit the module: "
-                f"it precedes the model's replacement in version {first_version}. Load it into "
-                "the earlier model definition, or wait for the new model's first release"
-            ) from error
-        saved = find_release_tensors(client, release, state.local_names, get_remaining_seconds())
-        saved = saved or _find_reverted_tensors(client, state, None, get_remaining_seconds)
+        state = ModuleState(model, local_tensors, client.transport.state_directory)
+        release, saved = fetch_release_tensors(client, state, timeout)
     _load_for_inference(state, release.published_weights, saved)
     return release.number
+
+
+def fetch_release_tensors(
+    client: Client, state: ModuleState, timeout: float | None
+) -> tuple[Release, Weights | None]:
+    """Return the current release, and its local tensors unless the latest saved ones apply."""
+    get_remaining_seconds = _start_timer(timeout)
+    if (release := client.fetch_release(timeout)) is None:
+        raise NoReleaseError
+    try:
+        state.check_shared_layout(release.published_weights)
+    except InvalidModelError as error:
+        first_version = client.get_status(get_remaining_seconds()).get("replacement_version") or 0
+        if first_version <= release.version:
+            raise
+        raise InvalidModelError(
+            f"release {release.number} (version {release.version}) does not fit the module: "
+            f"it precedes the model's replacement in version {first_version}. Load it into "
+            "the earlier model definition, or wait for the new model's first release"
+        ) from error
+    saved = find_release_tensors(client, release, state.local_names, get_remaining_seconds())
+    return release, saved or _find_reverted_tensors(client, state, None, get_remaining_seconds)
 
 
 def load_latest_model(

@@ -19,8 +19,11 @@ from layerfair.rounds.records import (
     StoredEvaluation,
     StoredStep,
     find_record,
+    list_records,
 )
 from layerfair.storage.layout import StoredModel
+
+RETAINED_RANGES = (keys.RELEASES, keys.build_range(keys.RETAINED_RELEASES))
 
 
 @dataclass(frozen=True)
@@ -169,6 +172,16 @@ class ReleaseResults:
 
 def get_decision_state(snapshot: Snapshot) -> ReleaseState:
     return find_record(snapshot, keys.DECISION_STATE, ReleaseState) or ReleaseState()
+
+
+def list_retained_releases(snapshot: Snapshot) -> list[Release]:
+    """Return the releases whose weights are stored, oldest first, from `RETAINED_RANGES`."""
+    # Before format version 5, a release had no record of its own.
+    releases = [
+        *list_records(snapshot, keys.RETAINED_RELEASES, Release),
+        get_releases(snapshot).current,
+    ]
+    return list({release.number: release for release in releases if release}.values())
 
 
 def get_releases(snapshot: Snapshot) -> Releases:

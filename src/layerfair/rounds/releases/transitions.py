@@ -220,6 +220,10 @@ class ReleaseChange:
             key = keys.build_key(keys.RELEASE_RESULTS, source.number)
             results = replace(get_record(self.snapshot, key, ReleaseResults), release=release)
         self._results[keys.build_key(keys.RELEASE_RESULTS, number)] = encode_json(results)
+        # The replaced release may have been aborted since, or precede format version 5.
+        for retained in filter(None, (self.releases.current, release)):
+            key = keys.build_key(keys.RETAINED_RELEASES, retained.number)
+            self._results[key] = encode_json(retained)
         self.releases = replace(
             self.releases,
             current=release,

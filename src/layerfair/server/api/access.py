@@ -44,6 +44,8 @@ _RESTRICTED_ROUTES: dict[CredentialRole, set[str]] = {
         "GET /v1/report-summaries",
         "GET /v1/releases",
         "GET /v1/releases/{number}",
+        "GET /v1/retained-releases",
+        "GET /v1/attachments",
         "GET /v1/candidates",
         "GET /v1/candidates/{number}",
         "GET /v1/statistics",

@@ -295,16 +295,7 @@ async def list_versions(request: web.Request) -> web.Response:
 @routes.get("/v1/admin/versions/{version}/model", allow_head=False)
 async def export_model(request: web.Request) -> web.StreamResponse:
     retained = await _read_retained_version(get_model_context(request), _get_version(request))
-    return await _export_weights(request, retained, {"version": retained.version})
-
-
-@routes.get("/v1/admin/releases/{release}/model", allow_head=False)
-async def export_release(request: web.Request) -> web.StreamResponse:
-    number = parse_integer("release", request.match_info["release"])
-    release = get_releases(await get_model_context(request).metadata.read(keys.RELEASES)).current
-    if release is None or release.number != number:
-        raise RequestError("not_found", f"release {number} is not the current release")
-    return await _export_weights(request, release, {"release": number})
+    return await export_weights(request, retained, {"version": retained.version})
 
 
 async def _read_retained_version(context: ModelContext, version: int) -> RetainedVersion:
@@ -334,16 +325,17 @@ async def _read_scores(
     return source.evaluations, await read_last_known(context.lookup, context.node.network, version)
 
 
-async def _export_weights(
+async def export_weights(
     request: web.Request, source: RetainedVersion | Release, details: dict[str, int]
 ) -> web.StreamResponse:
     offset = get_query_integer(request, "offset") or 0
     if offset >= (size := source.model.reference.size):
         raise RequestError("invalid_range", f"offset is {offset}, and the model has {size} bytes")
-    change = Change(Transaction(), details)
-    caller = request[CALLER].named_credential  # Another caller's request is no retry.
-    arguments = [details, caller.name if caller else None]
-    await _apply_model_action(request, Action("model.export", arguments, [], lambda _: change))
+    if request[CALLER].member_id is None:
+        change = Change(Transaction(), details)
+        caller = request[CALLER].named_credential  # Another caller's request is no retry.
+        arguments = [details, caller.name if caller else None]
+        await _apply_model_action(request, Action("model.export", arguments, [], lambda _: change))
     selection = ModelSelection(source.version, source.model)
     return await send_model(request, selection, range(offset, size) if offset else None)
 

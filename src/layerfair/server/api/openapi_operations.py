@@ -126,6 +126,8 @@ PATH_PARAMETERS: dict[str, Schema] = {
     "number": {"type": "string", "pattern": "^([0-9]+|latest)$"},
     "candidate": COUNT,
     "release": COUNT,
+    "digest": DIGEST,
+    "attachment_name": STRING,
     "credential_name": {"type": "string", "pattern": CREDENTIAL_NAME_PATTERN},
     "backup_id": TOKEN,
     "move_id": TOKEN,
@@ -260,6 +262,26 @@ _RELEASE_OPERATIONS = (
         "Get a release's report", {200: _as_json("ReleaseReport")}, ["report_not_found"],
     ),
     Operation(
+        "GET /v1/retained-releases", "listRetainedReleases", "any credential",
+        "List the releases whose weights are stored",
+        {200: _as_list("releases", "RetainedRelease")},
+    ),
+    Operation(
+        "GET /v1/releases/{release}/model", "getRetainedRelease", "any credential",
+        "Download a retained release", {200: _BINARY, 206: _BINARY},
+        ["not_found", "invalid_range", "conflict", "insufficient_storage"], [_OFFSET, _REQUEST_ID],
+        response_headers=_MODEL_HEADERS,
+    ),
+    Operation(
+        "GET /v1/attachments", "listAttachments", "any credential",
+        "List every revision of the model's attachments, oldest first",
+        {200: _as_list("attachments", "Attachment")},
+    ),
+    Operation(
+        "GET /v1/attachments/{digest}", "getAttachment", "any credential",
+        "Download an attachment", {200: _BINARY}, ["not_found"],
+    ),
+    Operation(
         "GET /v1/candidates", "listCandidates", "any credential",
         "List the recent closed candidates", {200: _as_list("candidates", "CandidateSummary")},
     ),
@@ -347,9 +369,19 @@ _ADMINISTRATOR_OPERATIONS = (
     ),
     Operation(
         "GET /v1/admin/releases/{release}/model", "exportRelease", "administrator",
-        "Download the current release, with an audit entry", {200: _BINARY, 206: _BINARY},
+        "Download a retained release, with an audit entry", {200: _BINARY, 206: _BINARY},
         ["not_found", "invalid_range", "conflict"], [_OFFSET, _REQUEST_ID],
         response_headers=_MODEL_HEADERS,
+    ),
+    Operation(
+        "PUT /v1/admin/attachments/{attachment_name}", "putAttachment", "administrator",
+        "Attach a file to the next versions", _NO_CONTENT, ["conflict", "length_required"],
+        [_REQUEST_ID], _BINARY,
+    ),
+    Operation(
+        "DELETE /v1/admin/attachments/{attachment_name}", "deleteAttachment", "administrator",
+        "Remove a file from the next versions", _NO_CONTENT, ["not_found", "conflict"],
+        [_REQUEST_ID],
     ),
     Operation(
         "POST /v1/admin/releases", "addRelease", "administrator",

@@ -7,6 +7,7 @@ from pydantic.json_schema import GenerateJsonSchema
 
 from layerfair.admin_actions.audit import AuditEntry
 from layerfair.backup.manifest import Manifest
+from layerfair.protocol.attachments import Attachment
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.problems import Problem
 from layerfair.protocol.receipts import Receipt
@@ -15,6 +16,7 @@ from layerfair.protocol.releases import (
     CandidateSummary,
     ReleaseReport,
     ReleaseSummary,
+    RetainedRelease,
 )
 from layerfair.protocol.report import Count, ListedSummary, Report
 from layerfair.protocol.stand_in_tasks import StandInResult, StandInTask
@@ -93,6 +95,8 @@ SCHEMAS: dict[str, Schema] = {
         ListedSummary,
         ReleaseSummary,
         ReleaseReport,
+        RetainedRelease,
+        Attachment,
         CandidateSummary,
         CandidateReport,
         Evaluation,

@@ -5,15 +5,15 @@ import uuid
 from pathlib import Path
 
 from layerfair._support.files import sync_descriptor
-from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
+from layerfair.client.transport import Transport
 
 _BLOCK_BYTES = 1 << 20
 # A server rebuilds an old model from its shards before it sends the first byte.
 _STALL_TIMEOUT_SECONDS = 60.0
 
 
-def download_file(session: AdminSession, target: str, size: int, path: Path) -> str:
+def download_file(transport: Transport, target: str, size: int, path: Path) -> str:
     """Write the `size` bytes at `target` to `path` durably, and return their SHA-256 digest."""
     digest, buffer = hashlib.sha256(), memoryview(bytearray(_BLOCK_BYTES))
     request_id = uuid.uuid4().hex  # All attempts share one audit entry.
@@ -33,7 +33,7 @@ def download_file(session: AdminSession, target: str, size: int, path: Path) -> 
                     digest.update(block)
                     call.record_offset(file.tell())
 
-        session.transport.execute(f"GET {target}", attempt_download, timeout=None)
+        transport.execute(f"GET {target}", attempt_download, timeout=None)
         file.flush()
         sync_descriptor(file.fileno())
     return digest.hexdigest()

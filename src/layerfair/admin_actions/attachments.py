@@ -1,0 +1,66 @@
+"""The administrator's action on the files that travel with the model."""
+
+import base64
+import hashlib
+import time
+
+from layerfair._support.serialization import encode_json
+from layerfair.admin_actions.audit import Action, Change
+from layerfair.errors import RequestError
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.protocol.attachments import Attachment, select_digests, validate_attachment_name
+from layerfair.rounds import keys
+from layerfair.rounds.records import OpenRound, Published, find_record, get_record, get_revisions
+from layerfair.rounds.releases.records import RETAINED_RANGES, list_retained_releases
+
+_COMPARED_KEYS = (keys.ATTACHMENTS, keys.PUBLISHED, keys.RELEASES)
+
+
+def list_revisions(snapshot: Snapshot) -> list[Attachment]:
+    return find_record(snapshot, keys.ATTACHMENTS, list[Attachment]) or []
+
+
+def _choose_first_version(snapshot: Snapshot) -> int:
+    """Return the next version, or a model's untrained first one. No release's files ever change."""
+    version = get_record(snapshot, keys.PUBLISHED, Published).version
+    is_untrained = version == get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
+    is_released = any(release.version == version for release in list_retained_releases(snapshot))
+    return version if is_untrained and not is_released else version + 1
+
+
+def change_attachment(name: str, content: bytes | None) -> Action:
+    """Add a revision of the file `name`. With a `content` of None, it removes the file."""
+    validate_attachment_name(name)
+    digest = None if content is None else hashlib.sha256(content).hexdigest()
+
+    def plan_change(snapshot: Snapshot) -> Change | None:
+        current = select_digests(revisions := list_revisions(snapshot))
+        if content is None and name not in current:
+            raise RequestError(
+                "not_found", f"{name} is not attached; the files are {list(current)}"
+            )
+        if others := [
+            other for other in current if other != name and other.lower() == name.lower()
+        ]:
+            raise RequestError(
+                "conflict", f"{name} and the attached {others[0]} are one file on Windows and macOS"
+            )
+        if current.get(name) == digest:
+            return None
+        first_version = _choose_first_version(snapshot)
+        details = {"name": name, "digest": digest, "first_version": first_version}
+        revision = Attachment(
+            name=name,
+            digest=digest,
+            size_bytes=len(content or b""),
+            first_version=first_version,
+            attached_at=time.time(),
+        )
+        puts = {keys.ATTACHMENTS: encode_json([*revisions, revision])}
+        if digest and content and all(digest != item["digest"] for item in revisions):
+            puts[keys.build_key(keys.ATTACHMENT_CONTENTS, digest)] = base64.b64encode(content)
+        return Change(Transaction(get_revisions(snapshot, *_COMPARED_KEYS), puts), details)
+
+    ranges = (keys.ATTACHMENTS, keys.PUBLISHED, keys.OPEN_ROUND, *RETAINED_RANGES)
+    action_name = "attachment.add" if digest else "attachment.remove"
+    return Action(action_name, [name, digest], ranges, plan_change)

@@ -1,0 +1,112 @@
+"""`layerfair attachment`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from layerfair.cli.output import format_size, format_time, print_json, print_table
+from layerfair.cli.session_options import (
+    READ_TIMEOUT_SECONDS,
+    WRITE_TIMEOUT_SECONDS,
+    AsJson,
+    KitDirectory,
+    ModelName,
+    Timeout,
+    connect,
+)
+from layerfair.errors import ConfigurationError
+from layerfair.protocol.models import DEFAULT_MODEL
+
+app = typer.Typer(
+    no_args_is_help=True,
+    help="Manage the files, such as preprocessing, that travel with the model and its releases.",
+)
+
+
+@app.command("add")
+def add_attachments(
+    paths: Annotated[list[Path], typer.Argument(metavar="FILE...", exists=True, dir_okay=False)],
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
+    """Attach files under their names, or replace them. Existing releases keep their own."""
+    from layerfair.client.attachments import list_attachments
+    from layerfair.protocol.attachments import MAX_ATTACHMENT_BYTES, validate_attachment_name
+
+    for path in paths:
+        validate_attachment_name(path.name)
+        if not 0 < (size := path.stat().st_size) <= MAX_ATTACHMENT_BYTES:
+            raise ConfigurationError(
+                f"{path} has {size} bytes, expected 1 to {MAX_ATTACHMENT_BYTES}"
+            )
+    with connect(kit, timeout, model_name=model_name) as session:
+        for path in paths:
+            with session.start_action() as request_id:
+                target = f"/v1/admin/attachments/{path.name}?request_id={request_id}"
+                session.transport.send_change("PUT", target, path.read_bytes())
+        revisions = {item["name"]: item for item in list_attachments(session.transport)}
+    for path in paths:
+        typer.echo(f"{path.name} is attached from version {revisions[path.name]['first_version']}.")
+
+
+@app.command("remove")
+def remove_attachment(
+    name: str,
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
+    """Remove a file from later versions. Existing releases keep it."""
+    from layerfair.protocol.attachments import validate_attachment_name
+
+    with connect(kit, timeout, model_name=model_name) as session:
+        session.apply("DELETE", f"/v1/admin/attachments/{validate_attachment_name(name)}")
+    typer.echo(f"Later versions do not have {name}.")
+
+
+@app.command("list")
+def list_revisions(
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    as_json: AsJson = False,
+    timeout: Timeout = READ_TIMEOUT_SECONDS,
+) -> None:
+    """List every revision of the attachments, oldest first."""
+    from layerfair.client.attachments import list_attachments
+
+    with connect(kit, timeout, is_member_allowed=True, model_name=model_name) as session:
+        revisions = list_attachments(session.transport)
+    if as_json:
+        print_json(revisions)
+        return
+    rows = (
+        [
+            item["name"],
+            item["first_version"],
+            format_time(item["attached_at"]),
+            format_size(item["size_bytes"]),
+            item["digest"] or "removed",
+        ]
+        for item in revisions
+    )
+    print_table(["Name", ">From version", "Changed", ">Size", "SHA-256"], rows)
+
+
+@app.command("export")
+def export_attachments(
+    output_directory: Annotated[Path, typer.Argument(file_okay=False)],
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
+    """Write the latest attachments, which training needs, to a directory."""
+    from layerfair._support.files import replace_file
+    from layerfair.client.attachments import download_attachments
+
+    with connect(kit, timeout, is_member_allowed=True, model_name=model_name) as session:
+        attachments = download_attachments(session.transport)
+    for name, content in attachments.items():
+        replace_file(output_directory / name, content, 0o644)
+    typer.echo(f"Wrote {', '.join(attachments) or 'no file'} to {output_directory}.")

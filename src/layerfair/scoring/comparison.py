@@ -1,0 +1,81 @@
+"""Compare two classifiers on the same rows, with an interval that holds for few positive rows."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.special import log_softmax, stdtrit
+
+from layerfair.client.ranking_scores import compute_ranking_score
+from layerfair.scoring.fitting import Floats, Labels
+
+_RESAMPLE_COUNT = 200
+_CONFIDENCE = 0.95
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """`gain` is the new scorer's score minus `other_score`. Its 95% interval is `low` to `high`."""
+
+    other_score: float
+    gain: float
+    low: float
+    high: float
+
+    def __str__(self) -> str:
+        return (
+            f"{100 * self.gain:+.1f} points "
+            f"(95% interval {100 * self.low:+.1f} to {100 * self.high:+.1f})"
+        )
+
+
+def compute_score(metric: str, logits: Floats, labels: Labels) -> float | None:
+    """Return `metric`, or None if it needs a second class among `labels`."""
+    if metric == "accuracy":
+        return float(np.mean(logits.argmax(axis=1) == labels))
+    if (labels == labels[0]).all():
+        return None
+    if metric == "balanced_accuracy":
+        counts, correct_counts = (
+            np.bincount(labels),
+            np.bincount(labels, logits.argmax(1) == labels),
+        )
+        return float(np.mean(correct_counts[counts > 0] / counts[counts > 0]))
+    # Unlike probabilities, log-odds do not saturate into ties.
+    scores = logits - logits[:, ::-1] if logits.shape[1] == 2 else log_softmax(logits, axis=1)
+    return compute_ranking_score(metric, scores, labels)
+
+
+def compare_logits(
+    metric: str, logits: Floats, other_logits: Floats, labels: Labels
+) -> Comparison | None:
+    """Return the gain of `logits` over `other_logits`, or None if the rows have no `metric`.
+
+    The standard error is that of a paired bootstrap within each class. It is too small for a class
+    of few rows, and zero for one row. The interval therefore uses Student's t, and includes the
+    change that one row of each class could cause.
+    """
+    if (other_score := compute_score(metric, other_logits, labels)) is None:
+        return None
+
+    def compute_gain(rows: Labels) -> float:
+        first, second = (
+            compute_score(metric, x[rows], labels[rows]) for x in (logits, other_logits)
+        )
+        assert first is not None
+        assert second is not None
+        return first - second
+
+    all_rows, generator = np.arange(len(labels)), np.random.default_rng(0)
+    strata = [all_rows[labels == label] for label in np.unique(labels)]
+    strata = [all_rows] if metric == "accuracy" else strata
+    gains = [
+        compute_gain(np.concatenate([generator.choice(rows, len(rows)) for rows in strata]))
+        for _ in range(_RESAMPLE_COUNT)
+    ]
+    row_effect = math.hypot(*(1 / len(rows) for rows in strata)) / max(1, len(strata) - 1)
+    row_count = max(2.0, 1 / row_effect)
+    quantile = float(stdtrit(row_count - 1, (1 + _CONFIDENCE) / 2))
+    standard_error = float(np.std(gains, ddof=1)) * math.sqrt(row_count / (row_count - 1))
+    gain, margin = compute_gain(all_rows), math.hypot(quantile * standard_error, row_effect)
+    return Comparison(other_score, gain, max(-1.0, gain - margin), min(1.0, gain + margin))

@@ -1,0 +1,200 @@
+"""The refit, calibration, threshold and intervals, on rows whose true probabilities are known."""
+
+import numpy as np
+import pytest
+import torch
+from scipy.special import expit, ndtr, softmax
+from sklearn.metrics import balanced_accuracy_score, roc_auc_score
+from torch import nn
+
+from layerfair.errors import ConfigurationError, InvalidModelError
+from layerfair.scoring.comparison import compare_logits, compute_score
+from layerfair.scoring.fitting import choose_threshold, fit_calibration, refit_last_layer
+from layerfair.torch.labeled_rows import check_held_out, parse_rows
+from layerfair.torch.scorer import fit_scorer
+
+TRUE_WEIGHT = np.array([1.0, -1.0, 0.5, 0.0])
+
+
+def draw_rows(seed, row_count, bias=-5.6):
+    """Return features, labels and true log-odds. The default `bias` gives 1% positive rows."""
+    generator = np.random.default_rng(seed)
+    features = generator.standard_normal((row_count, 4))
+    log_odds = features @ TRUE_WEIGHT + bias
+    return features, (generator.random(row_count) < expit(log_odds)).astype(int), log_odds
+
+
+def to_logits(scores):
+    return np.column_stack([np.zeros(len(scores)), scores])
+
+
+def create_model(weight):
+    model = nn.Linear(4, 1)
+    model.load_state_dict({"weight": torch.tensor([weight]), "bias": torch.zeros(1)})
+    return model
+
+
+def calibrate_scores(calibration, scores):
+    return softmax(calibration.slope * to_logits(scores) + calibration.offsets, axis=1)[:, 1]
+
+
+def test_calibration_undoes_a_weighted_loss_and_overconfidence():
+    _, labels, log_odds = draw_rows(0, 50_000)
+    calibration = fit_calibration(to_logits(3 * (log_odds + 4.6)), labels)
+    probabilities = calibrate_scores(calibration, 3 * (log_odds + 4.6))
+    assert calibration.slope == pytest.approx(1 / 3, rel=0.1)
+    assert probabilities.mean() == pytest.approx(expit(log_odds).mean(), rel=0.1)
+
+
+@pytest.mark.parametrize("positive_count", [0, 1, 3])
+def test_calibration_of_few_positive_rows_stays_plausible(positive_count):
+    _, _, log_odds = draw_rows(1, 200)
+    labels = (log_odds > np.sort(log_odds)[-positive_count - 1]).astype(int)  # Separable.
+    calibration = fit_calibration(to_logits(log_odds), labels)
+    assert 0.5 < calibration.slope < 4
+    assert 0.002 < calibrate_scores(calibration, log_odds).mean() < 0.03
+
+
+def test_calibration_never_reverses_the_order_or_changes_one_of_many_classes():
+    _, labels, log_odds = draw_rows(2, 5000, bias=0)
+    assert fit_calibration(to_logits(-log_odds), labels).slope > 0
+    logits = np.column_stack([to_logits(log_odds), np.full(len(labels), -30)])
+    calibration = fit_calibration(4 * logits, labels)
+    assert calibration.slope == pytest.approx(1 / 4, rel=0.1)
+    assert not calibration.offsets.any()
+
+
+@pytest.mark.parametrize("row_count", [99, 250, 1000])
+def test_threshold_keeps_the_expected_alert_rate_of_new_rows(row_count):
+    generator = np.random.default_rng(row_count)
+    thresholds = [choose_threshold(generator.standard_normal(row_count), 0.02) for _ in range(500)]
+    assert 0.013 < np.mean(1 - ndtr(thresholds)) <= 0.02
+
+
+def test_threshold_never_separates_tied_rows():
+    scores = np.array([5.0, 2.0, 2.0 + 1e-7, 2.0, *[0.0] * 96])
+    assert choose_threshold(scores, 0.03) == pytest.approx(3.5)
+    assert choose_threshold(np.ones(100), 0.1) > 1
+
+
+def test_refit_learns_a_members_own_pattern():
+    features, labels, log_odds = draw_rows(3, 20_000)
+    logits = to_logits(features[:, 0])
+    refitted = refit_last_layer(logits, features, labels).correct_logits(logits, features)
+    assert compute_score("auc", refitted, labels) > roc_auc_score(labels, log_odds) - 0.01
+    assert compute_score("auc", logits, labels) < roc_auc_score(labels, log_odds) - 0.05
+
+
+def test_refit_of_few_positive_rows_leaves_a_correct_model_its_order():
+    changed_count = 0
+    for seed in range(20):
+        features, labels, log_odds = draw_rows(seed, 300)
+        noise = np.random.default_rng([seed, 1]).standard_normal((300, 30))
+        refit = refit_last_layer(to_logits(log_odds + 4.6), np.hstack([features, noise]), labels)
+        changed_count += refit.weight.any()
+    assert changed_count <= 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("metric", ["auc", "average_precision", "recall_at_0.05"])
+@pytest.mark.parametrize("positive_count", [1, 3, 30])
+def test_interval_covers_the_true_gain(metric, positive_count):
+    def draw_scores(generator, positive_count):
+        labels = np.repeat([1, 0], [positive_count, 49 * positive_count])
+        shared, first, second = generator.standard_normal((3, len(labels))) / np.sqrt(2)
+        return to_logits(1.8 * labels + shared + first), to_logits(labels + shared + second), labels
+
+    generator = np.random.default_rng(positive_count)
+    first, second, labels = draw_scores(generator, 10_000)
+    true_gain = compute_score(metric, first, labels) - compute_score(metric, second, labels)
+    results = [compare_logits(metric, *draw_scores(generator, positive_count)) for _ in range(60)]
+    assert np.mean([result.low <= true_gain <= result.high for result in results]) >= 0.9
+    if positive_count == 30:
+        assert np.median([result.high - result.low for result in results]) < 0.5
+
+
+def test_scores_equal_those_of_scikit_learn():
+    _, labels, log_odds = draw_rows(4, 1000, bias=-1)
+    for metric, expected in (
+        ("auc", roc_auc_score(labels, log_odds)),
+        ("balanced_accuracy", balanced_accuracy_score(labels, log_odds > 0)),
+    ):
+        assert compute_score(metric, to_logits(log_odds), labels) == pytest.approx(expected)
+    assert compare_logits("auc", to_logits(log_odds), to_logits(-log_odds), 0 * labels) is None
+
+
+def test_validation_labels_change_neither_the_judged_logits_nor_the_alerts():
+    training = parse_rows("training", draw_rows(5, 5000)[:2])
+    features, labels, _ = draw_rows(6, 3000)
+    first, second = (
+        fit_scorer(
+            create_model([1.0, 0, 0, 0]), training, parse_rows("", (features, y)), "auc", 0.02
+        )
+        for y in (labels, np.roll(labels, 1))
+    )
+    assert first.module.weight.any()
+    assert np.array_equal(first.logits, second.logits)
+    assert first.module.threshold == second.module.threshold
+    assert first.module.slope != second.module.slope
+
+
+def test_harmful_training_by_the_member_is_dropped(caplog):
+    training, validation = (parse_rows("", draw_rows(seed, 5000)[:2]) for seed in (7, 8))
+    model = nn.Sequential(nn.Linear(4, 4), create_model(TRUE_WEIGHT.tolist()))
+    model[0].load_state_dict({"weight": torch.eye(4), "bias": torch.zeros(4)})
+    fitted = fit_scorer(
+        model, training, validation, "auc", 0.02, lambda m: m[0].weight.data.zero_()
+    )
+    assert compute_score("auc", fitted.logits, validation.labels) > 0.8
+    assert "the refit is dropped" in caplog.text
+    assert torch.equal(model[0].weight, torch.eye(4))
+
+
+def test_probabilities_and_logits_give_the_same_scorer():
+    training, validation = (parse_rows("", draw_rows(seed, 2000, -2)[:2]) for seed in (9, 10))
+    model = create_model([1.0, 0, 0, 0])
+    first, second = (
+        fit_scorer(module, training, validation, "auc", 0.02).logits
+        for module in (model, nn.Sequential(model, nn.Sigmoid()))
+    )
+    np.testing.assert_allclose(first, second, atol=1e-2)
+    with pytest.raises(InvalidModelError, match="logits or probabilities"):
+        fit_scorer(nn.Sequential(model, nn.LogSigmoid()), training, validation, "auc", 0.02)
+
+
+def test_training_rows_among_the_validation_rows_are_refused_but_duplicates_are_not():
+    features, labels, _ = draw_rows(11, 2000)
+    with pytest.raises(ConfigurationError, match="100 of the 600 validation_rows"):
+        check_held_out(
+            parse_rows("", (features[:1500], labels[:1500])),
+            parse_rows("", (features[1400:], labels[1400:])),
+        )
+    for step in (0.1, 0.5, 1, 4):
+        rounded = (features / step).round()
+        check_held_out(
+            parse_rows("", (rounded[:1500], labels[:1500])),
+            parse_rows("", (rounded[1500:], labels[1500:])),
+        )
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        ([np.ones((2, 4)), [0, 1]], "must be a tuple"),
+        ((np.ones((0, 4)), []), "has no rows"),
+        ((np.ones((3, 4)), [0, 1]), "one label for each row"),
+        ((np.ones((2, 4)), [0, -1]), "class indexes, received -1"),
+        ((np.ones((2, 4)), [0, np.nan]), "class indexes, received nan"),
+        ((np.ones((2, 4)), ["yes", "no"]), "arrays of numbers"),
+        ((np.ones((2, 4)), [0, 2]), "returns 2 classes"),
+        ((np.ones((2, 5)), [0, 1]), r"fails on inputs of the shapes \[\(2, 5\)\]"),
+        ((np.full((2, 4), np.nan), [0, 1]), "NaN or infinity for 2 of 2 rows"),
+    ],
+)
+def test_bad_rows_are_refused_with_their_cause(rows, message):
+    def fit_rows():
+        parsed = parse_rows("rows", rows)
+        fit_scorer(create_model([1.0, 0, 0, 0]), parsed, parsed, "auc", 0.02)
+
+    with pytest.raises((ConfigurationError, InvalidModelError), match=message):
+        fit_rows()

@@ -1,0 +1,192 @@
+"""`update_scorer` against a real server, and its file in ONNX Runtime."""
+
+import json
+
+import numpy as np
+import onnxruntime
+import pytest
+import torch
+from scipy.special import expit
+from sklearn.metrics import roc_auc_score
+from support.commands import run_command
+from torch import nn
+
+import layerfair.torch
+from layerfair.client import NoReleaseError
+from layerfair.cluster.local import LocalCluster
+from layerfair.errors import ConfigurationError, InvalidModelError
+from layerfair.scoring import Scorer
+from layerfair.torch import save_initial_model, update_scorer
+
+TRUE_WEIGHT = [1.0, -1.0, 0.5, 0.0]
+
+
+def draw_rows(seed, row_count):
+    """About 1% of the rows are positive."""
+    generator = np.random.default_rng(seed)
+    features = generator.standard_normal((row_count, 4))
+    return features, generator.random(row_count) < expit(features @ TRUE_WEIGHT - 5.6)
+
+
+TRAINING, VALIDATION, TEST = draw_rows(0, 20_000), draw_rows(1, 10_000), draw_rows(2, 100_000)
+
+
+def create_model(weight):
+    """The logits have the bias of a class-weighted loss, and dropout must not be applied."""
+    model = nn.Sequential(nn.Dropout(0.5), nn.Linear(4, 1))
+    model[1].load_state_dict({"weight": torch.tensor([weight]), "bias": torch.tensor([-1.0])})
+    return model
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    save_initial_model(nn.Linear(1, 1), path := tmp_path / "placeholder.safetensors")
+    with LocalCluster.create(tmp_path / "cluster", path, 1, ["north"], cpu_count=2) as cluster:
+        yield cluster
+
+
+def release_model(cluster, model, scale=None):
+    run_command(cluster.admin_kit, "cluster", "set", "evaluation_timeout=0")
+    save_initial_model(model, path := cluster.directory.parent / "model.safetensors")
+    version = (
+        run_command(cluster.admin_kit, "model", "replace", path).split("Version ")[-1].split()[0]
+    )
+    if scale:
+        (path := path.with_name("scale.json")).write_text(json.dumps(scale))
+        run_command(cluster.admin_kit, "attachment", "add", path)
+    run_command(cluster.admin_kit, "model", "release", version)
+    return cluster.member_kits["north"]
+
+
+def test_scorer_is_refitted_calibrated_and_kept_against_a_worse_release(cluster, tmp_path):
+    path, model = tmp_path / "scorer.onnx", create_model([0.0] * 4)
+    with pytest.raises(NoReleaseError):
+        update_scorer(cluster.member_kits["north"], model, path, TRAINING, VALIDATION)
+    kit = release_model(cluster, create_model([1.0, 0, 0, 0]))
+    baseline = create_model([0, 0, 1.0, 0])
+    report = update_scorer(
+        kit, model, path, TRAINING, VALIDATION, baseline=baseline, alert_rate=0.02
+    )
+    assert (report.is_deployed, report.previous, report.release_number) == (True, None, 1)
+    assert report.release.low > 0
+    assert report.baseline.other_score == pytest.approx(
+        roc_auc_score(VALIDATION[1], VALIDATION[0][:, 2])
+    )
+    assert 0 < report.baseline.low < report.baseline.gain < report.baseline.high
+    assert "Gain over the baseline: +" in str(report)
+    assert (model.training, baseline.training, model[1].weight.any()) == (True, True, False)
+    assert Scorer(path).report == report
+
+    feeds = {"input_0": TEST[0].astype(np.float32)}
+    probabilities, is_alert = onnxruntime.InferenceSession(path).run(
+        ["probabilities", "alert"], feeds
+    )
+    assert probabilities[:, 1].mean() == pytest.approx(TEST[1].mean(), rel=0.2)
+    assert probabilities[is_alert, 1].mean() == pytest.approx(TEST[1][is_alert].mean(), rel=0.25)
+    assert is_alert.mean() == pytest.approx(0.02, rel=0.15)
+    assert np.array_equal(is_alert, probabilities[:, 1] > report.alerts.threshold)
+    assert roc_auc_score(TEST[1], probabilities[:, 1]) > 0.83
+
+    content = path.read_bytes()
+    release_model(cluster, create_model([0, 0, 0, 1.0]))
+    scores = expit(VALIDATION[0][:, 2])
+    kept = update_scorer(kit, model, path, TRAINING, VALIDATION, refit=False, baseline=scores)
+    assert (kept.is_deployed, kept.release_number, kept.release) == (False, 2, None)
+    assert kept.previous.other_score == pytest.approx(report.score, abs=1e-5)
+    assert kept.baseline.other_score == pytest.approx(report.baseline.other_score)
+    assert path.read_bytes() == content
+
+    # Rows without a positive one cannot show that a release is worse.
+    negatives = VALIDATION[0][~VALIDATION[1]][:300], np.zeros(300)
+    unjudged = update_scorer(kit, model, path, TRAINING, negatives)
+    assert (unjudged.is_deployed, unjudged.score, unjudged.alerts.recall) == (True, None, None)
+    assert "not compared" in str(unjudged)
+
+
+def test_previous_scorer_is_judged_with_its_own_attachments(cluster, tmp_path):
+    def preprocess(rows, attachments):
+        return rows[0] * json.loads(attachments["scale.json"]), rows[1]
+
+    path, model = tmp_path / "scorer.onnx", create_model(TRUE_WEIGHT)
+    arguments = release_model(cluster, model, scale=1), model, path, TRAINING, VALIDATION
+    first = update_scorer(*arguments, preprocess=preprocess, refit=False)
+    release_model(cluster, create_model([-value for value in TRUE_WEIGHT]), scale=-1)
+    with pytest.raises(ConfigurationError, match="attachments have changed since release 1"):
+        update_scorer(*arguments)
+    second = update_scorer(*arguments, preprocess=preprocess, refit=False)
+    assert (second.is_deployed, second.score) == (True, first.score)
+    assert second.previous.gain == pytest.approx(0, abs=1e-5)
+    assert Scorer(path).attachments == {"scale.json": b"-1"}
+
+
+def test_local_tensors_start_from_the_release_and_then_from_the_loop(cluster, tmp_path):
+    path, model = tmp_path / "scorer.onnx", create_model([0.0] * 4)
+    arguments = release_model(cluster, create_model(TRUE_WEIGHT)), model, path, TRAINING, VALIDATION
+    report = update_scorer(*arguments, local_tensors=["1.weight"], refit=False)
+    assert report.score == pytest.approx(roc_auc_score(VALIDATION[1], VALIDATION[0] @ TRUE_WEIGHT))
+
+    def evaluate(module):
+        return layerfair.Evaluation(1, 1, 9)
+
+    options = {"local_tensors": ["1.weight"], "once": True, "initial_local_tensors": "module"}
+    own_model = create_model([0, 0, 1.0, 0])
+    layerfair.torch.run_member(arguments[0], own_model, lambda _: None, evaluate, **options)
+    report = update_scorer(*arguments, local_tensors=["1.weight"], refit=False)
+    assert report.score == pytest.approx(roc_auc_score(VALIDATION[1], VALIDATION[0][:, 2]))
+
+    model.append(nn.Linear(1, 1))
+    with pytest.raises(ConfigurationError, match=r"'2\.bias' is neither saved"):
+        update_scorer(*arguments, local_tensors=["2.*"])
+
+
+class NoisyModel(nn.Linear):
+    def forward(self, features):
+        return super().forward(features + 0.1 * torch.rand_like(features))
+
+
+def test_failed_calls_leave_the_file_unchanged(cluster, tmp_path):
+    path, model = tmp_path / "scorer.onnx", create_model(TRUE_WEIGHT)[1]
+    kit = release_model(cluster, model)
+    update_scorer(kit, model, path, TRAINING, VALIDATION)
+    content, scorer = path.read_bytes(), Scorer(path)
+    for options, message in (
+        ({"baseline": [0.5, 0.5]}, r"baseline has scores for \(rows, classes\) = \(2, 2\)"),
+        ({"baseline": [np.nan] * 10_000}, "a finite score"),
+        ({"alert_rate": 2}, "alert_rate must be"),
+        ({"refit": "head"}, "refit must be"),
+        ({"preprocess": lambda *_: TRAINING}, "are also training_rows"),
+    ):
+        with pytest.raises(ConfigurationError, match=message):
+            update_scorer(kit, model, path, TRAINING, VALIDATION, **options)
+    with pytest.raises(InvalidModelError, match="must be deterministic"):
+        update_scorer(kit, NoisyModel(4, 1), path, TRAINING, VALIDATION)
+    assert path.read_bytes() == content
+    with pytest.raises(ConfigurationError, match="cannot load the scorer"):
+        update_scorer(kit, model, tmp_path / "model.safetensors", TRAINING, VALIDATION)
+
+    assert scorer.score_rows(np.zeros((0, 4)))["alert"].shape == (0,)
+    with pytest.raises(ConfigurationError, match="NaN or infinity for the row with index 1"):
+        scorer.score_rows([[0, 0, 0, 0], [0, np.nan, 0, 0]])
+    with pytest.raises(ConfigurationError, match=r"received float64 of shape \(1, 3\)"):
+        scorer.score_rows(np.zeros((1, 3)))
+
+
+def test_transformers_model_of_three_classes_takes_any_sequence_length(cluster, tmp_path):
+    from transformers import AutoModelForSequenceClassification, BertConfig
+
+    def draw_tokens(row_count, length=6):
+        tokens = torch.randint(20, (row_count, length))
+        return {"input_ids": tokens, "attention_mask": torch.ones_like(tokens)}
+
+    torch.manual_seed(0)
+    sizes = {"hidden_size": 8, "intermediate_size": 8, "num_attention_heads": 2, "vocab_size": 20}
+    config = BertConfig(num_hidden_layers=1, num_labels=3, initializer_range=1.0, **sizes)
+    model = AutoModelForSequenceClassification.from_config(config).eval()
+    rows = [draw_tokens(300) | {"labels": torch.randint(3, (300,))} for _ in range(2)]
+    path = tmp_path / "scorer.onnx"
+    report = update_scorer(release_model(cluster, model), model, path, *rows, refit=False)
+    inputs = draw_tokens(2, length=9)
+    inputs["attention_mask"][0, 4:] = 0
+    outputs = Scorer(path).score_rows(**inputs)
+    assert (report.alerts, list(outputs)) == (None, ["logits", "probabilities"])
+    np.testing.assert_allclose(outputs["logits"], model(**inputs).logits.detach(), atol=1e-3)
