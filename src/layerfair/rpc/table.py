@@ -5,6 +5,7 @@ The reports only steer work away from failed servers. No safety property depends
 
 import ctypes
 import time
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import replace
 from enum import IntEnum
@@ -30,6 +31,8 @@ _MAX_DETAIL_CHARACTERS = 500
 # Holds one problem of every code and one error of every model, even
 # if JSON escapes each character to 6 bytes.
 _MAX_HEALTH_BYTES = 128 * 1024
+# Each heartbeat asks for the roles under several stages of its own report.
+_CACHED_ROLES_COUNT = 4
 
 
 class ProbeRequest(IntEnum):
@@ -70,7 +73,7 @@ class PeerTable:
         share_overload_factor(self.overload_factor)
         # Each process caches the decoded rows with their write counts, and the latest roles.
         self._decoded = [(0, ServerHealth())] * server_count
-        self._roles: tuple[object, Roles] | None = None
+        self._roles: deque[tuple[object, Roles]] = deque(maxlen=_CACHED_ROLES_COUNT)
 
     def __setstate__(self, state: dict[str, object]) -> None:
         """Runs in each worker process that receives the table."""
@@ -190,8 +193,10 @@ class PeerTable:
         """Return the result of `assign_roles` for `get_reports`."""
         now = time.monotonic()
         rows = [(row.is_up, row.write_count, row.backoff.is_active(now)) for row in self._rows]
-        inputs = own_index, own_health or self.get_health(own_index), rows
-        if self._roles is None or self._roles[0] != inputs:
-            reports = self.get_reports(own_index, own_health)
-            self._roles = inputs, assign_roles(own_index, self.server_count, reports)
-        return self._roles[1]
+        inputs = own_index, rows, own_health or self.get_health(own_index)
+        for cached_inputs, roles in self._roles:
+            if cached_inputs == inputs:
+                return roles
+        roles = assign_roles(own_index, self.server_count, self.get_reports(own_index, own_health))
+        self._roles.appendleft((inputs, roles))
+        return roles

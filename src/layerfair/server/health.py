@@ -40,6 +40,13 @@ _NO_MAJORITY_DETAIL = "it reaches no majority of servers"
 _SLOW_NETWORK_DETAIL = "its links to other servers are slow"
 _DISK_FULL_DETAIL = "too little disk space is free to store updates"
 WRITE_FAILED_DETAIL = "a write to the disk failed"
+_SIZE_BIT_COUNT = 8
+
+
+def _round_size(byte_count: int) -> int:
+    """Round down by less than 1%."""
+    shift = max(0, byte_count.bit_length() - _SIZE_BIT_COUNT)
+    return byte_count >> shift << shift
 
 
 @dataclass
@@ -127,9 +134,9 @@ class HealthMonitor:
             missing_shard_count=self.maintainer.missing_shard_count,
             has_unverified_shards=self.maintainer.has_unverified_shards,
             # Figures are rounded, since every peer must decode a report that has changed.
-            free_disk_bytes=self._free_disk_bytes - self._free_disk_bytes % 2**20,
             memory_bytes=self._memory_bytes,
-            metadata_bytes=self._metadata_bytes,
+            free_disk_bytes=_round_size(self._free_disk_bytes - self._free_disk_bytes % 2**20),
+            metadata_bytes=_round_size(self._metadata_bytes),
             disk_latency_seconds=round(self._disk_latency_seconds, 2),
             problems=self._list_problems(),
             worker_restart_count=sum(

@@ -1,7 +1,9 @@
 """Exchange the servers' reports, and keep the peer table current.
 
 Each server sends its heartbeats over WebSockets, at a fraction of an HTTP request's CPU time. A
-heartbeat is empty if the report is unchanged.
+heartbeat is empty if the report is unchanged. The cost of heartbeats grows with the square of the
+server count, so a large cluster with little traffic omits every second empty one. That delays no
+detection, since every timeout counts from the latest heartbeat.
 """
 
 import asyncio
@@ -28,6 +30,8 @@ logger = logging.getLogger(__name__)
 _HEARTBEAT_PATH = "/heartbeat"
 # It ends FAILURE_SECONDS after the missing heartbeat was due.
 _LAST_REQUEST_SECONDS = HEARTBEAT_SECONDS + FAILURE_SECONDS - DUPLICATE_SECONDS
+_MIN_LARGE_SERVER_COUNT = 7
+_MIN_QUIET_INTERVAL_SECONDS = 1.5 * HEARTBEAT_SECONDS
 
 
 def list_machines(config: ServerConfig, table: PeerTable) -> dict[str, Machine]:
@@ -56,11 +60,18 @@ class ReportPublisher:
     server_index: int
     _report: ServerHealth | None = None
     _published: asyncio.Event = field(default_factory=asyncio.Event)
+    _heartbeat_due: asyncio.Event = field(default_factory=asyncio.Event)
+    _sent_at: float = 0.0
 
     def publish_report(self, report: ServerHealth) -> None:
-        """Record `report`, and send a heartbeat."""
+        """Record `report`, and send a heartbeat if one is due."""
+        is_quiet = self.table.server_count >= _MIN_LARGE_SERVER_COUNT and report.traffic == "low"
         if self.table.set_health(self.server_index, report) or self._report is None:
-            self._report = report
+            self._report, is_quiet = report, False
+        if not is_quiet or time.monotonic() - self._sent_at >= _MIN_QUIET_INTERVAL_SECONDS:
+            self._sent_at = time.monotonic()
+            self._heartbeat_due.set()
+            self._heartbeat_due.clear()
         self._published.set()
         self._published.clear()
 
@@ -86,7 +97,7 @@ class ReportPublisher:
                 content = b"" if self._report is sent_report else encode_json(self._report)
                 sent_report = self._report
                 await stream.send_bytes(content)
-                await self.wait_for_report()
+                await self._heartbeat_due.wait()
         return stream
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import ssl
+from collections.abc import Set
 from datetime import datetime
 from pathlib import Path
 from typing import Any, NoReturn
@@ -58,13 +59,13 @@ class _PeerSSLObject(_RecordSizedSSLObject):
     def do_handshake(self) -> None:
         super().do_handshake()
         self._serial = _get_peer_serial(self)
-        self.refresh_revocation()
+        self.refresh_revocation(_read_revoked_serials(_configs_by_context[self.context]))
         if self._is_revoked:
             raise ssl.SSLCertVerificationError(_REVOKED_MESSAGE)
         _peer_connections.add(self)
 
-    def refresh_revocation(self) -> None:
-        self._is_revoked = _is_serial_revoked(_configs_by_context[self.context], self._serial)
+    def refresh_revocation(self, revoked_serials: Set[int]) -> None:
+        self._is_revoked = self._serial in revoked_serials
 
 
 _peer_connections: WeakSet[_PeerSSLObject] = WeakSet()
@@ -75,13 +76,23 @@ def _get_peer_serial(connection: ssl.SSLObject) -> int:
     return int(certificate["serialNumber"], 16)
 
 
-def _is_serial_revoked(config: ServerConfig, serial: int) -> bool:
+def _read_revoked_serials(config: ServerConfig) -> Set[int]:
     listed_serials = read_revocation_list(config.revocation_list_path)  # With abandoned moves.
-    return serial in listed_serials or serial in list_revoked_serials(config.servers)
+    return listed_serials | list_revoked_serials(config.servers)
 
 
 def is_peer_revoked(config: ServerConfig, connection: ssl.SSLObject) -> bool:
-    return _is_serial_revoked(config, _get_peer_serial(connection))
+    return _get_peer_serial(connection) in _read_revoked_serials(config)
+
+
+def _refresh_revocations() -> None:
+    """Read each list once, since a process has connections to every peer."""
+    serials_by_config: dict[int, Set[int]] = {}
+    for connection in list(_peer_connections):
+        config = _configs_by_context[connection.context]
+        if id(config) not in serials_by_config:
+            serials_by_config[id(config)] = _read_revoked_serials(config)
+        connection.refresh_revocation(serials_by_config[id(config)])
 
 
 def _record_loaded_certificate(path: Path) -> None:
@@ -170,8 +181,7 @@ async def reload_certificates(config: ServerConfig) -> NoReturn:
     """
     path, loaded_identity = config.identity_path, None
     while True:
-        for connection in list(_peer_connections):
-            connection.refresh_revocation()
+        _refresh_revocations()
         try:
             if (identity := path.read_bytes()) != loaded_identity:
                 _reload_contexts(config)
