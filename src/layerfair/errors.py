@@ -32,3 +32,10 @@ class RequestError(LayerfairError):
     def __init__(self, code: "ErrorCode", detail: str) -> None:
         super().__init__(detail)
         self.code: ErrorCode = code
+
+
+class ModelRetiredError(RequestError):
+    """No later attempt can succeed either."""
+
+    def __init__(self, model_name: str) -> None:
+        super().__init__("model_retired", f"an administrator retired model {model_name!r}")

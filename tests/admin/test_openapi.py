@@ -12,6 +12,7 @@ from support.cluster import wait_until
 from support.raw_api import RawApi, connect_members, encode_delta
 
 from layerfair.protocol.kit import hash_credential
+from layerfair.protocol.models import remove_model_prefix
 from layerfair.protocol.problems import STATUS_BY_CODE
 from layerfair.protocol.stand_in_tasks import RESULT_SIZE_HEADER
 from layerfair.server.api.openapi import build_description
@@ -47,7 +48,7 @@ class CheckedApi(RawApi):
         self.covered_routes = covered_routes
 
     def request(self, method, path, body=b"", headers=None, port=None):
-        bare_path, _, query = path.partition("?")
+        bare_path, _, query = remove_model_prefix(path).partition("?")
         (template,) = (
             entry
             for entry in DESCRIPTION["paths"]
@@ -254,7 +255,19 @@ def test_responses_of_every_route_match_the_description(cluster):
         (admin.request("GET", f"/v1/admin/backups/b/objects/{object_id}"), "not_found"),
     ]
     assert [response.json["code"] for response, _ in refusals] == [code for _, code in refusals]
-    assert admin.request("PUT", "/v1/admin/models/second", model.content).status == 200
+    options = {"Layerfair-Model-Options": '{"champion_name": "default"}'}
+    assert admin.request("PUT", "/v1/admin/models/second", model.content, options).status == 200
+    pair = {
+        role: model.create_evaluation(
+            digest=admin.send_json(
+                "POST", f"/v1/models/{name}/admin/releases", {"version": 0}
+            ).json["digest"]
+        )
+        for role, name in (("challenger", "second"), ("champion", "default"))
+    }
+    member.request("GET", "/v1/models/second/comparison")
+    member.send_json("PUT", "/v1/models/second/comparison", pair)
+    admin.request("GET", "/v1/models/second/admin/comparison")
     admin.send_json("PUT", "/v1/admin/models/second/members", {"member_ids": [member.member_id]})
     admin.request("GET", "/v1/models")
     admin.request("POST", "/v1/admin/models/second/retire")

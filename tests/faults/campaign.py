@@ -19,6 +19,7 @@ from pathlib import Path
 import pytest
 from faults import namespaces
 from faults.diagnosis import print_diagnosis, print_diagnosis_on_error
+from faults.named_models import train_named_models
 from faults.scenarios import PROGRESS_TIMEOUT_SECONDS, Trial, list_scenarios
 from faults.summary import RESULT_FILE_NAME, format_summary
 from faults.testbed import assert_compact_rounds, get_name, start_testbed
@@ -38,6 +39,7 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--kinds", nargs="+", help="default: all that this machine supports")
     parser.add_argument("--parameters", type=int, default=20_000, help="the size of the model")
+    parser.add_argument("--models", type=int, nargs="+", default=[], help="sizes of further models")
     parser.add_argument("--seconds", type=float, help="start no fault after this time")
     parser.add_argument("--hold-seconds", type=float, default=30, help="for each topology")
     parser.add_argument("--sketched", action="store_true", help="as with hundreds of members")
@@ -76,7 +78,7 @@ def run_trial(kind, scenario, trial):
         print(f"{started_at} {kind} {names} {end - start:.1f} s", *trial.notes, *trial.stalls)
 
 
-def inject_schedule(arguments, testbed, workload):
+def inject_schedule(arguments, testbed, workload, models):
     """Return the completed trials, and the descriptions of stalls and errors."""
     scenarios = list_scenarios(arguments.in_namespaces)
     kinds = arguments.kinds or sorted(scenarios)
@@ -93,6 +95,7 @@ def inject_schedule(arguments, testbed, workload):
         try:
             with print_diagnosis_on_error(testbed):
                 run_trial(kind, scenarios[kind], trial)
+                models.wait_for_rounds()
         except Exception:
             # The cluster's state is unknown, so another fault could exceed a minority.
             failures.append(f"fault {index} ({kind}): {traceback.format_exc()}")
@@ -118,10 +121,13 @@ def run_campaign(arguments):
         directory, arguments.servers, arguments.parameters, arguments.in_namespaces, training_count
     ) as testbed:
         *kits, _ = testbed.cluster.member_kits.values()  # Scenarios rotate the last credential.
-        with TrainingWorkload(
-            kits, training_count, directory / "history", arguments.seed
-        ) as workload:
-            trials, failures = inject_schedule(arguments, testbed, workload)
+        with (
+            train_named_models(testbed, arguments.models, arguments.seed) as models,
+            TrainingWorkload(
+                kits, training_count, directory / "history", arguments.seed
+            ) as workload,
+        ):
+            trials, failures = inject_schedule(arguments, testbed, workload, models)
         # A failed trial does not restart the servers that it has killed.
         server = max(testbed.servers, key=lambda server: server.is_running())
         try:
@@ -133,6 +139,7 @@ def run_campaign(arguments):
     for version, digest in testbed.exported_digests:
         if version in history.final_reports and history.final_reports[version]["digest"] != digest:
             failures.append(f"the export of version {version} has the SHA-256 {digest}")
+    failures += models.list_failures()
     checked = check_history(history)
     assert_compact_rounds(checked)
     failures += [

@@ -137,7 +137,9 @@ def test_retirement_decides_every_receipt_and_keeps_the_name(cluster, tmp_path):
     assert first.put_update("published", model).status == 200
     first.fetch_model(1)
     assert second.put_update("unpublished", model).status == 200
+    run_command(cluster.admin_kit, "model", "release", 1, "--model", "old")
     run_command(cluster.admin_kit, "models", "retire", "old")
+    assert first.request("GET", "/v1/release").body == model.content
     assert first.get_receipt("committed")["state"] == "committed"
     for receipt in (first.get_receipt("published"), second.get_receipt("unpublished")):
         assert (receipt["state"], receipt["reason"]) == (

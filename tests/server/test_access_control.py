@@ -36,6 +36,7 @@ MEMBER_ROUTES = {
     "/v1/statistics",
     "/v1/statistics/{statistics_name}",
     "/v1/statistics/{statistics_name}/contribution",
+    "/v1/comparison",
     "/v1/release",
     "/v1/releases",
     "/v1/releases/{number}",

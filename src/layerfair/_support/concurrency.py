@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager
 from typing import NoReturn, TypeVar
 
-from layerfair.errors import UnavailableError
+from layerfair.errors import ModelRetiredError, UnavailableError
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -78,6 +78,8 @@ async def repeat_forever(step: Callable[[], Awaitable[object]], interval: float)
         try:
             await step()
             last_message = None
+        except ModelRetiredError:
+            await asyncio.Event().wait()  # Until the task's owner cancels it.
         except (UnavailableError, OSError) as error:
             is_starting = time.monotonic() - started_at < _STARTUP_SECONDS
             if is_starting and isinstance(error, UnavailableError):

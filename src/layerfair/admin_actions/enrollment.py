@@ -153,7 +153,11 @@ def remove_from_rounds(snapshot: Snapshot, member_ids: Sequence[str]) -> Transac
     transaction = Transaction(
         get_revisions(snapshot, keys.OPEN_ROUND, keys.REVOCATIONS, *admission_keys),
         puts,
-        deletes=[keys.build_key(keys.REFUSALS, member_id) for member_id in member_ids],
+        deletes=[
+            keys.build_key(prefix, member_id)
+            for member_id in member_ids
+            for prefix in (keys.REFUSALS, keys.COMPARISONS)
+        ],
         # A stand-in update may follow from the member's reference without naming the member.
         delete_prefixes=[keys.STAND_IN_RESULTS],
     )

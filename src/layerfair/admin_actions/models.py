@@ -37,7 +37,7 @@ from layerfair.storage.catalog import Intent
 MAX_ACTIVE_MODEL_COUNT = 16
 # Each server keeps an index of every model's archive, and each release of storage reads all models.
 MAX_MODEL_NAME_COUNT = 100
-# A removal takes four of a transaction's 16,384 operations.
+# A removal takes up to five of a transaction's 16,384 operations.
 _MAX_REMOVED_MEMBER_COUNT = 3000
 _MEMBER_RANGE = keys.build_range(keys.MEMBERS)
 ADDITION_RANGES = (MODEL_RANGE, _MEMBER_RANGE)

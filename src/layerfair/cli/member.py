@@ -16,11 +16,13 @@ from layerfair.cli.session_options import (
     WRITE_TIMEOUT_SECONDS,
     AsJson,
     KitDirectory,
+    ModelName,
     Timeout,
     connect,
 )
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import validate_member_id
+from layerfair.protocol.models import DEFAULT_MODEL
 
 if TYPE_CHECKING:
     from layerfair.admin.kits import KitIssuer
@@ -85,10 +87,13 @@ def add_members(
 
 @app.command("list")
 def list_members(
-    kit: KitDirectory = None, as_json: AsJson = False, timeout: Timeout = READ_TIMEOUT_SECONDS
+    model_name: ModelName = DEFAULT_MODEL,
+    kit: KitDirectory = None,
+    as_json: AsJson = False,
+    timeout: Timeout = READ_TIMEOUT_SECONDS,
 ) -> None:
     """List every member with its last evaluation."""
-    with connect(kit, timeout) as session:
+    with connect(kit, timeout, model_name=model_name) as session:
         members = session.get("/v1/admin/members")["members"]
     if as_json:
         print_json(members)

@@ -34,7 +34,6 @@ app = typer.Typer(
 )
 
 _POLL_SECONDS = 0.1
-_PROGRESS_SECONDS = 5.0
 _OTHER_FORMAT_SUFFIXES = (".pt", ".pth", ".ckpt", ".npz", ".h5", ".keras", ".onnx")
 
 Version = Annotated[int, typer.Argument(min=0)]
@@ -225,6 +224,7 @@ def replace_model(
     frozen, unless the option or the file says otherwise.
     """
     from layerfair.admin.model_upload import upload_model
+    from layerfair.admin.promotion import wait_for_version
 
     patterns = {"layers": options.parse_layers(layers), "buffers": buffers, "frozen": frozen}
     with connect(kit, timeout, model_name=model_name) as session:
@@ -236,14 +236,7 @@ def replace_model(
             f"({result['frozen_tensor_count']} frozen), "
             f"{format_count(result['trainable_layer_count'], 'trainable layer')}."
         )
-        printed_at = time.monotonic()
-        while (status := session.get("/v1/status"))["published_version"] < version:
-            time.sleep(_POLL_SECONDS)
-            if time.monotonic() - printed_at > _PROGRESS_SECONDS:
-                typer.echo(f"Waiting: {status['waiting_reason']}.")
-                printed_at = time.monotonic()
-        # The server answers this only after it has restarted its workers with the new schema.
-        session.transport.request_bytes("HEAD", "/v1/model")
+        wait_for_version(session, version, typer.echo)
     typer.echo(
         f"Version {version} is published (SHA-256 {result['digest']}). "
         "Members need the new model definition, and keep their kits."

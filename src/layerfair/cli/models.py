@@ -1,14 +1,14 @@
 """`layerfair models`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
 from layerfair._support.text import format_count
 from layerfair.cli import provisioning_options as options
 from layerfair.cli.assignments import parse_assignments
-from layerfair.cli.output import print_json, print_table
+from layerfair.cli.output import format_score, print_json, print_table
 from layerfair.cli.session_options import (
     READ_TIMEOUT_SECONDS,
     WRITE_TIMEOUT_SECONDS,
@@ -22,7 +22,7 @@ from layerfair.protocol.models import MODELS_PATH, check_model_name
 
 app = typer.Typer(
     no_args_is_help=True,
-    help="Add, list and retire models. Other commands select one with --model.",
+    help="Add, list, compare, promote and retire models. Other commands select one with --model.",
 )
 
 Name = Annotated[str, typer.Argument(metavar="NAME", callback=check_model_name)]
@@ -169,3 +169,80 @@ def retire_model(
     with connect(kit, timeout) as session:
         session.apply("POST", f"/v1/admin/models/{name}/retire")
     typer.echo(f"Model {name} is retired. Its name cannot be used again.")
+
+
+def _print_comparison(name: str, comparison: dict[str, Any]) -> None:
+    champion_name = comparison["champion_name"]
+    typer.echo(
+        f"Release of {name}: {comparison['challenger_release'] or 'none'}. "
+        f"Release of {champion_name}: {comparison['champion_release'] or 'none'}. "
+        f"{comparison['compared_member_count']} of "
+        f"{format_count(comparison['eligible_member_count'], 'member')} have compared them."
+    )
+    if (result := comparison["result"]) is None:
+        return
+    rows = (
+        [
+            label,
+            result[key]["member_count"],
+            *(format_score(result[key][column]) for column in ("challenger", "champion")),
+            f"{result[key]['gain']:+.4f}",
+            format_score(result[key]["standard_error"]),
+        ]
+        for label, key in (("Worst 10%", "worst_decile"), ("All", "all_members"))
+    )
+    headers = [">Members", f">{name}", f">{champion_name}", ">Gain", ">Standard error"]
+    print_table([result["metric"], *headers], rows)
+    for model_name, role in ((name, "challenger"), (champion_name, "champion")):
+        if count := result[f"{role}_failure_count"]:
+            members = format_count(count, "member")
+            typer.echo(f"The loss of {model_name} is NaN or infinite for {members}.")
+
+
+@app.command("compare")
+def compare_models(
+    name: Name,
+    kit: KitDirectory = None,
+    as_json: AsJson = False,
+    timeout: Timeout = READ_TIMEOUT_SECONDS,
+) -> None:
+    """Show the members' scores of a challenger's release and its champion's, on the same rows."""
+    with connect(kit, timeout, model_name=name) as session:
+        comparison = session.get("/v1/admin/comparison")
+    if as_json:
+        print_json(comparison)
+    else:
+        _print_comparison(name, comparison)
+
+
+@app.command("promote")
+def promote_challenger(
+    name: Name,
+    force: Annotated[
+        bool, typer.Option("--force", help="Also if the comparison does not support it.")
+    ] = False,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
+    """Replace the champion's model and its release by the challenger's release."""
+    from layerfair.admin.promotion import find_objection, promote_release
+
+    with connect(kit, timeout, model_name=name) as challenger:
+        _print_comparison(name, comparison := challenger.get("/v1/admin/comparison"))
+        if (number := comparison["challenger_release"]) is None:
+            raise ConfigurationError(f"model {name} has no release yet")
+        if not force and (objection := find_objection(comparison)):
+            raise ConfigurationError(f"{objection}; pass --force to promote it anyway")
+        with connect(kit, timeout, model_name=comparison["champion_name"]) as champion:
+            release = promote_release(challenger, champion, number, typer.echo)
+            theirs, ours = (s.get("/v1/admin/settings")["settings"] for s in (champion, challenger))
+    typer.echo(
+        f"Release {release['number']} of {comparison['champion_name']} has the weights of release "
+        f"{number} of {name}, and its training continues from them. "
+        f"{name} trains until it is retired."
+    )
+    if differences := [f"{k}={v}" for k, v in ours.items() if k != "paused" and theirs[k] != v]:
+        typer.echo(
+            "To adopt its settings too, run: layerfair cluster set "
+            f"--model {comparison['champion_name']} {' '.join(differences)}"
+        )

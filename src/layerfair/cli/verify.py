@@ -13,7 +13,9 @@ import typer
 
 from layerfair._support.stop_signals import catch_signals
 from layerfair._support.text import format_count
+from layerfair.cli.session_options import ModelName
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.models import DEFAULT_MODEL
 
 if TYPE_CHECKING:
     from layerfair.verification import CheckResult
@@ -41,6 +43,7 @@ def verify_deployment(
         int, typer.Option("--members", min=2, help="The most member kits to use.")
     ] = 32,
     seed: Annotated[int, typer.Option(help="Seeds the members' choices.")] = 0,
+    model_name: ModelName = DEFAULT_MODEL,
     as_json: Annotated[bool, typer.Option("--json", help="Print the result as JSON.")] = False,
 ) -> None:
     """Run simulated members against a test deployment, and check every promise.
@@ -53,17 +56,19 @@ def verify_deployment(
         kits = sorted(path.parent for path in directory.glob("members/*/kit.json"))
         if not kits:
             raise ConfigurationError(f"{directory / 'members'} holds no member kit")
-        _run_workload(kits[:member_count], history_directory, seconds, seed)
+        _run_workload(kits[:member_count], history_directory, seconds, seed, model_name)
     result = check_history(load_history(history_directory))
     typer.echo(json.dumps(asdict(result)) if as_json else _format_result(result))
     if result.violations:
         raise typer.Exit(1)
 
 
-def _run_workload(kits: list[Path], history_directory: Path, seconds: float, seed: int) -> None:
+def _run_workload(
+    kits: list[Path], history_directory: Path, seconds: float, seed: int, model_name: str
+) -> None:
     from layerfair.verification import Workload
 
-    with Workload(kits, history_directory, seed) as workload:
+    with Workload(kits, history_directory, seed, model_name=model_name) as workload:
         deadline = time.monotonic() + seconds
         progress_time = time.monotonic() + _PROGRESS_INTERVAL_SECONDS
         with catch_signals(signal.SIGINT) as stop_flag:

@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from layerfair.client.api import Client
     from layerfair.client.attachments import fetch_attachments
     from layerfair.client.best_versions import BestVersion, load_best_version
+    from layerfair.client.challengers import compare_challenger
     from layerfair.client.download import Model
     from layerfair.client.release_export import export_release
     from layerfair.client.releases import Candidate, Release
@@ -47,6 +48,7 @@ __all__ = [
     "TransferProgress",
     "Transport",
     "UpdateIdConflictError",
+    "compare_challenger",
     "export_release",
     "fetch_attachments",
     "get_requested_metric",
@@ -62,6 +64,7 @@ _MODULE_BY_NAME = {
     "Release": "releases",
     "export_release": "release_export",
     "fetch_attachments": "attachments",
+    "compare_challenger": "challengers",
     "load_best_version": "best_versions",
 }
 

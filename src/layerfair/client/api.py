@@ -67,10 +67,10 @@ def _encode_evaluation(model: Model, evaluation: Evaluation) -> dict[str, Any]:
         raise InvalidUpdateError(
             f"model must be the result of fetch_model(), received {type(model).__name__}"
         )
-    return _encode_fields(model.digest, evaluation)
+    return encode_evaluation_fields(model.digest, evaluation)
 
 
-def _encode_fields(digest: str, evaluation: Evaluation) -> dict[str, Any]:
+def encode_evaluation_fields(digest: str, evaluation: Evaluation) -> dict[str, Any]:
     fields = asdict(validate_evaluation(evaluation))
     # A null loss reports a failed evaluation. Fields at their defaults are omitted.
     return {"digest": digest, "loss": None} | {
@@ -296,9 +296,9 @@ class Client:
                 "release_evaluation must be None if and only if candidate.release is None, "
                 f"received {release_evaluation!r:.80} for {candidate.release}"
             )
-        body = {"candidate": _encode_fields(candidate.digest, evaluation)}
+        body = {"candidate": encode_evaluation_fields(candidate.digest, evaluation)}
         if candidate.release is not None and release_evaluation is not None:
-            body["release"] = _encode_fields(candidate.release.digest, release_evaluation)
+            body["release"] = encode_evaluation_fields(candidate.release.digest, release_evaluation)
         with _translate_refusals():
             path = f"/v1/candidates/{candidate.number}/evaluation"
             self.transport.put_evaluation(path, body, timeout)

@@ -18,6 +18,7 @@ from layerfair._support.files import delete_file
 from layerfair.client.api import Client
 from layerfair.client.attachments import check_attachments
 from layerfair.client.best_versions import delete_discarded_versions, keep_version
+from layerfair.client.challengers import LoopComparison
 from layerfair.client.comparison import (
     compare_candidate,
     wait_for_due_candidate,
@@ -152,6 +153,7 @@ def iterate_versions(
             reporter,
             counter,
             references,
+            LoopComparison(client, local_model, options.get("state_directory")),
             add_noise,
             direction,
             keep_best_of,
@@ -170,6 +172,7 @@ class _MemberLoop:
     reporter: ConsoleReporter
     counter: UpdateCounter
     references: ReferenceSender
+    challenge: LoopComparison
     add_noise: NoiseFunction | None
     update_direction: UpdateDirection
     keep_best_of: int | None
@@ -249,6 +252,7 @@ class _MemberLoop:
             if evaluate_candidates:
                 with self._explain_replacement(math.inf), request_metric(metric):
                     self._compare_candidate(version)
+                    self.challenge.compare_if_due()
             if once:
                 return
             if counter.is_exhausted() and not counter.has_pending_update(version):

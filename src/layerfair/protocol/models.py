@@ -7,6 +7,7 @@ from layerfair.errors import ConfigurationError
 DEFAULT_MODEL = "default"
 """The model of `layerfair init`. A path or a command without a model name addresses it."""
 MODELS_PATH = "/v1/models"
+COMPARISON_PATH = "/v1/comparison"
 MODEL_NAME_PATTERN = r"[a-z][a-z0-9-]{0,31}"
 _MODEL_PREFIX = re.compile(rf"^{MODELS_PATH}/[^/]+/")
 

@@ -50,6 +50,7 @@ VERSIONS = "version/"  # RetainedVersion
 ADMISSIONS = "admission/"  # Update, by round and member, until the round is published
 CANDIDATE_EVALUATIONS = "candidate-evaluation/"  # EvaluationPair, by member, while one is open
 RELEASE_EVALUATIONS = "release-evaluation/"  # The latest ReleaseEvaluation, by member
+COMPARISONS = "comparison/"  # comparisons.StoredComparison, by member, in a challenger
 CANDIDATE_RESULTS = "candidate-results/"  # CandidateResults of recent candidates, by number
 RELEASE_RESULTS = "release-results/"  # ReleaseResults, by number, until they are archived
 RETAINED_RELEASES = "retained-release/"  # releases.Release, by number, while its weights are kept

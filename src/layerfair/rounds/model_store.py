@@ -56,7 +56,11 @@ def _find_member_id(entry: Entry) -> str | None:
 class ModelStore:
     """Implements `MetadataStore`. A read raises RequestError if the model does not exist."""
 
-    def __init__(self, store: MetadataStore, model_name: str) -> None:
+    def __init__(
+        self, store: MetadataStore, model_name: str, is_for_training: bool = False
+    ) -> None:
+        """With `is_for_training`, reads fail too once the model is retired."""
+        self._is_for_training = is_for_training
         self.deployment_store = store
         self.model_name = model_name
         self.last_seen_state: ModelState | None = None
@@ -125,6 +129,8 @@ class ModelStore:
         if state is None:
             record = get_model_record(snapshot, self.model_name)
             state = self.last_seen_state = ModelState(record, get_revision(snapshot, key))
+        if self._is_for_training:
+            state.record.check_active()
         return snapshot.map_keys(state.find_key), state
 
 

@@ -7,7 +7,7 @@ stores them unchanged, and has no record. Any other stores them under its own pr
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
-from layerfair.errors import RequestError
+from layerfair.errors import ModelRetiredError, RequestError
 from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
@@ -58,7 +58,7 @@ class ModelRecord:
 
     def check_active(self) -> None:
         if not self.is_active:
-            raise RequestError("model_retired", f"an administrator retired model {self.name!r}")
+            raise ModelRetiredError(self.name)
 
 
 def get_record_key(model_name: str) -> str:

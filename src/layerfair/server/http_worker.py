@@ -20,6 +20,7 @@ from layerfair.server.api import (
     admin_model,
     admin_moves,
     attachments,
+    comparisons,
     downloads,
     final_seal,
     invitations,
@@ -80,6 +81,7 @@ API_MODULES = (
     models,
     invitations,
     statistics,
+    comparisons,
     metrics,
     openapi,
 )

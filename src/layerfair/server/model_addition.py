@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from layerfair._support.concurrency import gather_or_cancel
@@ -61,6 +61,7 @@ class NewModel:
     """The version of another model whose stored updates are copied."""
     excluded_ids: Sequence[str] = ()
     """The members whose history that model is about to drop."""
+    attachment_values: dict[str, bytes] = field(default_factory=dict)
 
 
 def _list_eligible_ids(snapshot: Snapshot, member_ids: Sequence[str] | None) -> set[str]:
@@ -152,5 +153,7 @@ async def add_model(node: Node, new: NewModel, arguments: object, origin: Origin
             await write_object(node.network, reference, source, node.reserved_bytes)
         await _copy_objects(node, {row: checkpoint.history[key] for key, row in history.items()})
         other_names = list_model_names(snapshot, includes_retired=False)
-        addition = models.StoredAddition(first.values, intent, details, other_names)
+        addition = models.StoredAddition(
+            first.values | new.attachment_values, intent, details, other_names
+        )
         await apply_action(node.metadata, models.add_model(arguments, new.record, addition), origin)

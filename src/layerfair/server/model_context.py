@@ -60,10 +60,7 @@ def open_model_context(
     )
 
 
-async def load_model_context(
-    node: Node, record: ModelRecord, store: ModelStore | None = None
-) -> ModelContext:
-    store = store or ModelStore(node.metadata, record.name)
+async def load_model_context(node: Node, record: ModelRecord, store: ModelStore) -> ModelContext:
     schema = await read_schema(store, record.schema_version)
     context = open_model_context(node, schema, record.schema_version, store)
     with suppress(OSError):  # A server with a full disk still answers reads.

@@ -14,9 +14,10 @@ from layerfair.archive.index import get_index_directory, prepare_index
 from layerfair.compute.disk_reserve import get_round_bytes
 from layerfair.compute.on_demand_pool import OnDemandPool
 from layerfair.compute.worker import WorkerPool
-from layerfair.errors import UnavailableError
+from layerfair.errors import ModelRetiredError, UnavailableError
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
+from layerfair.rounds.model_store import ModelStore
 from layerfair.rounds.models import MODEL_RANGE, ModelRecord, list_model_records
 from layerfair.rpc import ServerHealth
 from layerfair.server.api.peer_routes import StageRoutes
@@ -156,7 +157,8 @@ class ModelGroup:
         for model in active:
             model.is_alone = len(active) == 1
         for error in filter(None, outcomes):
-            raise error
+            if not isinstance(error, ModelRetiredError):  # The next snapshot shows that.
+                raise error
         return metadata.wait_for_change((keys.MODELS, keys.DEPLOYMENT), snapshot.revision)
 
     async def _apply_record(self, record: ModelRecord) -> None:
@@ -170,7 +172,8 @@ class ModelGroup:
         config, table = self._node.config, self._node.table
         node = replace(self._node, metadata=open_metadata(config, self._node.network))
         try:
-            context = await load_model_context(node, record)
+            store = ModelStore(node.metadata, record.name, is_for_training=record.is_active)
+            context = await load_model_context(node, record, store)
             directory = get_index_directory(config.data_directory, record.name)
             directory.mkdir(0o700, parents=True, exist_ok=True)
             await asyncio.to_thread(prepare_index, directory)

@@ -8,6 +8,7 @@ from layerfair.client.errors import ApiError
 from layerfair.errors import InvalidUpdateError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.kit import Kit, derive_directory_name
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.release_headers import CandidateNotice
 from layerfair.verification.content import Update
 from layerfair.verification.history import (
@@ -24,11 +25,11 @@ _LONG_POLL_SECONDS = 0.5
 
 
 class ClientSession:
-    def __init__(self, kit: Kit, writer: HistoryWriter) -> None:
+    def __init__(self, kit: Kit, writer: HistoryWriter, model_name: str = DEFAULT_MODEL) -> None:
         self.member_id = str(kit.member_id)
         self._writer = writer
         state_directory = writer.directory / "clients" / derive_directory_name(self.member_id)
-        self._client = Client(kit.directory, state_directory=state_directory)
+        self._client = Client(kit.directory, state_directory=state_directory, model_name=model_name)
         self._candidates: dict[CandidateNotice, Candidate] = {}
 
     def fetch_model(self, after_version: int | None = None) -> ReceivedModel | None:

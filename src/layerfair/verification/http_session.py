@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from urllib.parse import quote, urlencode, urlsplit
 
 from layerfair.protocol.kit import Kit
+from layerfair.protocol.models import DEFAULT_MODEL, add_model_prefix
 from layerfair.protocol.release_headers import CandidateNotice
 from layerfair.protocol.uploads import build_resumption_headers
 from layerfair.verification.content import Update
@@ -47,8 +48,14 @@ class HttpSession:
     """Sends each request to a random server of `server_urls`. Not thread-safe."""
 
     def __init__(
-        self, kit: Kit, writer: HistoryWriter, generator: random.Random, server_urls: Sequence[str]
+        self,
+        kit: Kit,
+        writer: HistoryWriter,
+        generator: random.Random,
+        server_urls: Sequence[str],
+        model_name: str = DEFAULT_MODEL,
     ) -> None:
+        self._model_name = model_name
         self.member_id = kit.member_id or "the administrator"
         self.server_urls = server_urls
         self._credential = kit.credential
@@ -204,7 +211,7 @@ class HttpSession:
         withheld_byte_count: int | None = None,
     ) -> Reply:
         """With `withheld_byte_count`, omit that many final bytes and close without reading."""
-        url = server_url or self._choose_server()
+        url, path = server_url or self._choose_server(), add_model_prefix(path, self._model_name)
         headers = (headers or {}) | {
             "Authorization": f"Bearer {self._credential}",
             "Content-Length": str(len(body)),

@@ -12,6 +12,7 @@ from typing import Self
 from layerfair.client import Client
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import Kit, load_kit
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.verification.audit import audit_deployment
 from layerfair.verification.client_session import ClientSession
 from layerfair.verification.history import UNKNOWN_OUTCOME, Document, Event, HistoryWriter
@@ -39,9 +40,11 @@ class Workload:
         interval: float = 0.25,
         audit_timeout: float = 120.0,
         admin_kit: Path | None = None,
+        model_name: str = DEFAULT_MODEL,
     ) -> None:
         kits = [load_kit(directory) for directory in member_kits]
-        status = _get_initial_status(kits, history_directory, audit_timeout)
+        status = _get_initial_status(kits, history_directory, audit_timeout, model_name)
+        self.model_name = model_name
         self._admin_kit = None
         if status["settings"]["report_visibility"] != "named":
             self._admin_kit = load_kit(admin_kit or kits[0].directory.parents[1] / "admin")
@@ -57,7 +60,11 @@ class Workload:
         self._pinned_count = min(len(self.server_urls), len(kits) // 2)
         self._members = [self._create_member(kit, index, seed) for index, kit in enumerate(kits)]
         self._audit_session = HttpSession(
-            self._admin_kit or kits[0], self.writer, random.Random(seed), self.server_urls
+            self._admin_kit or kits[0],
+            self.writer,
+            random.Random(seed),
+            self.server_urls,
+            model_name,
         )
         self._pool = ThreadPoolExecutor(len(kits))
         self._futures: list[Future[None]] = []
@@ -126,14 +133,18 @@ class Workload:
         generator = random.Random(f"{seed} {index}")
         session: HttpSession | ClientSession
         if index < self._pinned_count:
-            session = HttpSession(kit, self.writer, generator, [self.server_urls[index]])
+            session = HttpSession(
+                kit, self.writer, generator, [self.server_urls[index]], self.model_name
+            )
         elif (index - self._pinned_count) % 2 == 0:
-            session = HttpSession(kit, self.writer, generator, self.server_urls)
+            session = HttpSession(kit, self.writer, generator, self.server_urls, self.model_name)
         else:
-            session = ClientSession(kit, self.writer)
+            session = ClientSession(kit, self.writer, self.model_name)
         admin_session = None
         if self._admin_kit:
-            admin_session = HttpSession(self._admin_kit, self.writer, generator, self.server_urls)
+            admin_session = HttpSession(
+                self._admin_kit, self.writer, generator, self.server_urls, self.model_name
+            )
         return WorkloadMember(session, admin_session, generator, self._stop_event)
 
     def _record_audit(self) -> None:
@@ -149,13 +160,17 @@ class Workload:
         self.writer.write_event(Event("audit", "", None, start, end, {}, status, "", response))
 
 
-def _get_initial_status(kits: list[Kit], history_directory: Path, timeout: float) -> Document:
+def _get_initial_status(
+    kits: list[Kit], history_directory: Path, timeout: float, model_name: str
+) -> Document:
     if len(kits) < MIN_MEMBER_COUNT or any(kit.member_id is None for kit in kits):
         raise ConfigurationError(
             f"verification needs at least {MIN_MEMBER_COUNT} member kits, "
             f"received {[str(kit.directory) for kit in kits]}"
         )
-    with Client(kits[0].directory, state_directory=history_directory / "clients") as client:
+    with Client(
+        kits[0].directory, state_directory=history_directory / "clients", model_name=model_name
+    ) as client:
         status = client.get_status(timeout)
     if status["open_round"] != 1 or status["update_count"] != 0:
         raise ConfigurationError(

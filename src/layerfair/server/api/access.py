@@ -51,6 +51,7 @@ _RESTRICTED_ROUTES: dict[CredentialRole, set[str]] = {
         "GET /v1/statistics",
         "GET /v1/statistics/{statistics_name}",
         "GET /v1/admin/audit",
+        "GET /v1/admin/comparison",
         "GET /v1/admin/credentials",
         "GET /v1/admin/invitations",
         "GET /v1/admin/members",

@@ -1,6 +1,7 @@
 """Prometheus metrics. No label grows with the members, the rounds or the requests."""
 
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, get_args
 
@@ -14,15 +15,19 @@ from prometheus_client.core import (
 )
 from prometheus_client.utils import floatToGoString
 
+from layerfair._support.concurrency import gather_or_cancel
+from layerfair.errors import UnavailableError
 from layerfair.protocol.stand_in_coverage import MISSING_REASON_DESCRIPTIONS
 from layerfair.protocol.status import ProblemCode, Status
 from layerfair.rounds import keys
+from layerfair.rounds.members import Caller
+from layerfair.rounds.models import MODEL_RANGE, list_model_names
 from layerfair.rounds.records import Published, get_record
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.release_status import list_release_metrics
 from layerfair.server.api.request_counters import CODES, COUNTERS, LATENCY_BOUNDS, RequestCounters
 from layerfair.server.api.score_metrics import list_score_metrics
-from layerfair.server.api.served_model import get_model_context, get_served_model
+from layerfair.server.api.served_model import SERVED_MODELS, ServedModel
 from layerfair.server.node import Node
 from layerfair.tls.contexts import get_loaded_expiry_time
 
@@ -174,19 +179,49 @@ def _list_request_metrics(counters: RequestCounters) -> Iterator[Metric]:
     )
 
 
-@routes.get("/metrics")
-async def get_metrics(request: web.Request) -> web.Response:
-    context = get_model_context(request)
-    status = await get_served_model(request).status_reader.read_status(request[CALLER])
+async def _read_model_metrics(model: ServedModel, caller: Caller) -> tuple[Status, list[Metric]]:
+    context, status = model.context, await model.status_reader.read_status(caller)
     published = get_record(await context.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
     metrics = [
         *_list_round_metrics(status, published),
         *(list_release_metrics(status.releases) if status.releases else ()),
-        *_list_server_metrics(context.node, status),
-        *_list_request_metrics(request.app[COUNTERS]),
     ]
     if number := status.committed_version:
         for summary, _ in await context.lookup.list_summaries(range(number, number + 1)):
             metrics += [*list_score_metrics(summary), *_list_report_metrics(summary)]
-    body = generate_latest(_Scrape(metrics))
+    return status, metrics
+
+
+async def _add_named_models(request: web.Request, families: dict[str, Metric]) -> None:
+    """Add their samples with the label `model`. An unreadable model does not fail the scrape."""
+    models, is_readable = request.app[SERVED_MODELS], {}
+    snapshot = await models.default.context.metadata.read(MODEL_RANGE)
+
+    async def read_metrics(name: str) -> list[Metric] | None:
+        with suppress(UnavailableError):
+            return (await _read_model_metrics(await models.read_model(name), request[CALLER]))[1]
+        return None
+
+    names = list_model_names(snapshot, includes_retired=False)[1:]
+    for name, metrics in zip(names, await gather_or_cancel(map(read_metrics, names)), strict=True):
+        is_readable[name] = metrics is not None
+        for metric in metrics or ():
+            empty = Metric(metric.name, metric.documentation, metric.type)
+            families.setdefault(metric.name, empty).samples += [
+                sample._replace(labels={**sample.labels, "model": name})
+                for sample in metric.samples
+            ]
+    if is_readable:
+        description = "1 if the metrics of this named model could be read."
+        families["model_up"] = _create_labelled_gauge("model_up", description, "model", is_readable)
+
+
+@routes.get("/metrics")
+async def get_metrics(request: web.Request) -> web.Response:
+    model = request.app[SERVED_MODELS].default
+    status, metrics = await _read_model_metrics(model, request[CALLER])
+    metrics += _list_server_metrics(model.context.node, status)
+    metrics += _list_request_metrics(request.app[COUNTERS])
+    await _add_named_models(request, families := {metric.name: metric for metric in metrics})
+    body = generate_latest(_Scrape(list(families.values())))
     return web.Response(body=body, headers={"Content-Type": _CONTENT_TYPE})

@@ -6,12 +6,16 @@ import time
 import numpy as np
 from aiohttp import web
 
+from layerfair._support.serialization import encode_json
 from layerfair.admin_actions import models
+from layerfair.admin_actions.attachments import list_revisions
 from layerfair.admin_actions.audit import Action, Origin, apply_action, read_request_entry
 from layerfair.admin_actions.round_control import get_retained_version
 from layerfair.backup.manifest import compute_file_digest
 from layerfair.config import parse_settings
 from layerfair.errors import RequestError
+from layerfair.metadata import MetadataStore
+from layerfair.protocol.attachments import Attachment
 from layerfair.protocol.models import DEFAULT_MODEL, MODELS_PATH, check_model_name
 from layerfair.rounds import keys
 from layerfair.rounds.models import ModelRecord, list_model_records, read_all_models, select_model
@@ -133,7 +137,20 @@ async def _read_source(
         options.settings,
         published if source.includes_history else None,
         find_record(snapshot, keys.REVOCATIONS, list[str]) or (),
+        await _read_attachments(context.metadata, version),
     )
+
+
+async def _read_attachments(metadata: MetadataStore, version: int) -> dict[str, bytes]:
+    """Return the keys and values that give a new model the attachments of `version`."""
+    revisions = list_revisions(await metadata.read(keys.ATTACHMENTS))
+    latest = {item["name"]: item for item in revisions if item["first_version"] <= version}
+    copies: list[Attachment] = [
+        {**item, "first_version": 0} for item in latest.values() if item["digest"]
+    ]
+    content_keys = [keys.build_key(keys.ATTACHMENT_CONTENTS, str(c["digest"])) for c in copies]
+    entries = (await metadata.read(*content_keys)).list(keys.ATTACHMENT_CONTENTS)
+    return {keys.ATTACHMENTS: encode_json(copies), **{entry.key: entry.value for entry in entries}}
 
 
 async def _apply_action(request: web.Request, action: Action) -> web.Response:

@@ -386,7 +386,9 @@ _ADMINISTRATOR_OPERATIONS = (
     Operation(
         "POST /v1/admin/releases", "addRelease", "administrator",
         "Make a retained version, or the candidate that awaits approval, the next release",
-        {200: _as_json(create_object({"number": COUNT, "version": COUNT, "digest": DIGEST}))},
+        {200: _as_json(create_object(
+            {"number": COUNT, "version": COUNT, "digest": DIGEST}, model=STRING
+        ))},
         ["not_found", "conflict"], [_REQUEST_ID], _as_json("ReleaseRequest"),
     ),
     Operation(
@@ -420,7 +422,7 @@ _ADMINISTRATOR_OPERATIONS = (
         {200: _as_json(create_object({
             "new_version": COUNT, "digest": STRING, "tensor_count": COUNT,
             "frozen_tensor_count": COUNT, "trainable_layer_count": COUNT,
-        }))},
+        }, model=STRING))},
         ["conflict", "length_required", "request_timeout", "insufficient_storage"],
         [
             Parameter("query", "request_id", TOKEN, _REQUEST_ID.description, True),
@@ -541,6 +543,24 @@ _MODEL_OPERATIONS = (
         "Choose the members that may use a model",
         _NO_CONTENT, ["conflict", "not_found", "model_retired"], [_REQUEST_ID],
         _as_json("EligibleMembers"),
+    ),
+    Operation(
+        "GET /v1/comparison", "getComparisonTask", "member",
+        "For a challenger: ask whether its release should be compared with its champion's",
+        {200: _as_json("ComparisonTask")}, ["not_found"],
+    ),
+    Operation(
+        "PUT /v1/comparison", "putComparison", "member",
+        "For a challenger: report evaluations of both current releases on the same rows",
+        _NO_CONTENT, ["not_found", "invalid_update", "evaluation_window_closed"],
+        body=_as_json(create_object(
+            {"challenger": refer_to("Evaluation"), "champion": refer_to("Evaluation")}
+        )),
+    ),
+    Operation(
+        "GET /v1/admin/comparison", "getComparison", "administrator",
+        "For a challenger: get the paired result, for all members and the worst 10%",
+        {200: _as_json("Comparison")}, ["not_found"],
     ),
     Operation(
         "POST /v1/admin/models/{name}/retire", "retireModel", "administrator",

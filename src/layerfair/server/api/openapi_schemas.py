@@ -121,6 +121,8 @@ SCHEMAS: dict[str, Schema] = {
         documents.MoveChange,
         documents.ReleaseRequest,
         documents.Rollback,
+        model_documents.Comparison,
+        model_documents.ComparisonTask,
         model_documents.EligibleMembers,
         model_documents.ListedModel,
         model_documents.NewModelOptions,

@@ -49,8 +49,6 @@ class ServedModels:
                 model = self._named[name] = ServedModel(context, model.refusals if model else None)
         if name not in self._recorders:
             self._recorders[name] = asyncio.create_task(model.refusals.run())
-        if not record.is_active:
-            self._recorders[name].cancel()
         return model
 
     async def read_model(self, model_name: str) -> ServedModel:

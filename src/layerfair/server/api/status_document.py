@@ -9,6 +9,7 @@ from layerfair._support.text import format_count, format_duration
 from layerfair.admin_actions.moves import list_abandoned_serials
 from layerfair.deployment_id import read_deployment_id
 from layerfair.metadata import Snapshot
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.moves import Move
 from layerfair.protocol.status import PendingRollback, ServerStatus, Status
 from layerfair.rounds import keys
@@ -69,14 +70,17 @@ def _list_delay_reasons(node: Node, closed_seconds: float) -> Iterator[str]:
     yield "see the coordinator's log"
 
 
-def _describe_failed_attempts(coordinator: ModelProgress, number: int, has_details: bool) -> str:
+def _describe_failed_attempts(
+    coordinator: ModelProgress, number: int, has_details: bool, model_name: str
+) -> str:
     """Describe the failures. The last error can name a member, so it needs `has_details`."""
     description = f"its computation has failed {coordinator.failed_attempt_count} times"
     if not has_details:
         return description
+    option = "" if model_name == DEFAULT_MODEL else f" --model {model_name}"
     return (
         f"{description} ({coordinator.last_attempt_error}); "
-        f"`layerfair cluster reject-round {number}` rejects its updates"
+        f"`layerfair cluster reject-round {number}{option}` rejects its updates"
     )
 
 
@@ -90,7 +94,7 @@ def _find_pending_rollback(state: RoundState) -> PendingRollback | None:
 
 
 def build_status(
-    node: Node, state: RoundState, snapshot: Snapshot, is_administrator: bool
+    node: Node, state: RoundState, snapshot: Snapshot, is_administrator: bool, model_name: str
 ) -> Status:
     """Describe `state` and a snapshot of `STATUS_RANGES`, without the caller and the releases."""
     coordinator_index, now = find_record(snapshot, keys.TERM, int), time.time()
@@ -100,11 +104,13 @@ def build_status(
     storage_reasons = list(_list_storage_reasons(servers))
     reasons, failed_attempt_count = [*storage_reasons, decision.reason], 0
     if decision.action == "publish" and coordinator_index is not None:
-        coordinator = node.table.get_health(coordinator_index).get_progress(node.scratch.model_name)
+        coordinator = node.table.get_health(coordinator_index).get_progress(model_name)
         number = state.published.version + 1
         failed_attempt_count = coordinator.failed_attempt_count
         if failed_attempt_count >= _PERSISTENT_FAILURE_COUNT:
-            reasons.append(_describe_failed_attempts(coordinator, number, is_administrator))
+            reasons.append(
+                _describe_failed_attempts(coordinator, number, is_administrator, model_name)
+            )
         if open_seconds > _OVERDUE_SECONDS:
             reasons += _list_delay_reasons(node, open_seconds)
     if rollback := _find_pending_rollback(state):

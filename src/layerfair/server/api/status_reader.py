@@ -89,7 +89,9 @@ class StatusReader:
         self._started_at = time.monotonic()
         state, snapshot, releases = await self._read_metadata(callers)
         statuses = {
-            is_administrator: build_status(self.context.node, state, snapshot, is_administrator)
+            is_administrator: build_status(
+                self.context.node, state, snapshot, is_administrator, self.context.name
+            )
             for is_administrator in {caller.member_id is None for caller in callers}
         }
         if isinstance(store := self.context.metadata, ModelStore):

@@ -4,6 +4,8 @@ const STORAGE_KEY = "layerfair-credential";
 const REQUEST_TIMEOUT_MILLISECONDS = 15_000;
 const READINESS_TIMEOUT_MILLISECONDS = 3000;
 
+export const MODEL_NAME = new URLSearchParams(location.search).get("model");
+
 /** `code` is the problem's code, or "unreachable" when there was no answer from layerfair. */
 export class ApiError extends Error {
   constructor(code, message) {
@@ -26,10 +28,11 @@ export function clearCredential() {
 
 export async function requestJson(path, signal) {
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS);
+  const prefix = MODEL_NAME && path !== "models" ? `models/${encodeURIComponent(MODEL_NAME)}/` : "";
   let problem;
   try {
     // The URL is relative, so that a reverse proxy can serve the dashboard under a prefix.
-    const response = await fetch(`v1/${path}`, {
+    const response = await fetch(`v1/${prefix}${path}`, {
       headers: { Authorization: `Bearer ${sessionStorage.getItem(STORAGE_KEY)}` },
       cache: "no-store",
       signal: signal ? AbortSignal.any([signal, timeout]) : timeout,

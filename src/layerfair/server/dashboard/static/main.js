@@ -10,6 +10,7 @@ import {
 } from "./api.js";
 import { getElement } from "./dom.js";
 import { capitalizeText } from "./format.js";
+import { initializeModelSelector } from "./model-selector.js";
 import { initializeMembers } from "./page-members.js";
 import { loadReports } from "./reports.js";
 import { initializeToolbar, renderPage } from "./shell.js";
@@ -142,6 +143,7 @@ function showView() {
 function startApplication() {
   getElement("sign-in").hidden = true;
   getElement("application").hidden = false;
+  initializeModelSelector();
   window.onhashchange = showView;
   window.onresize = () => renderPage(state);
   document.onvisibilitychange = () => {

@@ -1,0 +1,117 @@
+"""Evaluate a challenger's release and its champion's on the same rows."""
+
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from os import PathLike
+
+from layerfair.client.api import Client, encode_evaluation_fields
+from layerfair.client.download import Model
+from layerfair.client.errors import ApiError, EvaluationWindowClosedError
+from layerfair.client.local_model import LocalModel
+from layerfair.client.random_state import preserve_random_state
+from layerfair.client.releases import Release
+from layerfair.errors import LayerfairError
+from layerfair.protocol.evaluation import Evaluation
+from layerfair.protocol.models import COMPARISON_PATH, DEFAULT_MODEL
+from layerfair.protocol.primary_metric import request_metric
+
+logger = logging.getLogger("layerfair.client")
+
+ReleaseEvaluator = Callable[[str, Release], Evaluation]
+"""Receives a model's name and its release."""
+_LOOP_TIMEOUT_SECONDS = 15.0
+
+
+def compare_challenger(
+    kit_directory: str | PathLike[str],
+    model_name: str,
+    evaluate: ReleaseEvaluator,
+    *,
+    state_directory: str | PathLike[str] | None = None,
+) -> bool:
+    """Report `evaluate` of the releases of the challenger `model_name` and of its champion.
+
+    Both calls must use the same rows. Return False, with nothing reported, if either model has no
+    release, if this member has compared these two already, or if one was superseded meanwhile.
+    """
+    with Client(kit_directory, model_name=model_name, state_directory=state_directory) as client:
+        return _submit_comparison(client, state_directory, evaluate)
+
+
+def _submit_comparison(
+    client: Client,
+    state_directory: str | PathLike[str] | None,
+    evaluate: ReleaseEvaluator,
+    check_releases: Callable[[Release, Release], bool] = lambda *releases: True,
+) -> bool:
+    transport = client.transport
+    if not (task := transport.request_json("GET", COMPARISON_PATH))["is_due"]:
+        return False
+    with Client(
+        transport.kit.directory,
+        model_name=task["champion_name"],
+        retry_timeout=transport.retry_timeout,
+        state_directory=state_directory,
+    ) as champion_client:
+        challenger, champion = client.fetch_release(), champion_client.fetch_release()
+    if not (challenger and champion and check_releases(challenger, champion)):
+        return False
+
+    def evaluate_release(model_name: str, release: Release) -> dict[str, object]:
+        with preserve_random_state(), request_metric(task["primary_metric"]):
+            return encode_evaluation_fields(release.digest, evaluate(model_name, release))
+
+    body = {
+        "champion": evaluate_release(task["champion_name"], champion),
+        "challenger": evaluate_release(transport.model_name, challenger),
+    }
+    with suppress(EvaluationWindowClosedError):
+        transport.put_evaluation(COMPARISON_PATH, body)
+        return True
+    return False
+
+
+def _list_shapes(release: Release) -> dict[str, tuple[int, ...]]:
+    return {name: array.shape for name, array in release.published_weights.items()}
+
+
+@dataclass
+class LoopComparison:
+    """A challenger's member loop compares by itself, if its model can load both releases."""
+
+    client: Client
+    local_model: LocalModel
+    state_directory: str | PathLike[str] | None
+    _is_possible: bool = field(default=True, init=False)
+
+    def compare_if_due(self) -> None:
+        """Log a failure instead of raising it, so that training continues."""
+        transport = self.client.transport
+        if transport.model_name == DEFAULT_MODEL or not self._is_possible:
+            return
+        retry_timeout, transport.retry_timeout = transport.retry_timeout, _LOOP_TIMEOUT_SECONDS
+        try:
+            _submit_comparison(self.client, self.state_directory, self._evaluate, self._can_load)
+        except (LayerfairError, OSError) as error:
+            if isinstance(error, ApiError) and error.code == "not_found":
+                self._is_possible = False  # The model is not a challenger.
+            else:
+                logger.warning("the champion is not compared in this round: %s", error)
+        finally:
+            transport.retry_timeout = retry_timeout
+
+    def _can_load(self, challenger: Release, champion: Release) -> bool:
+        has_same_tensors = _list_shapes(challenger) == _list_shapes(champion)
+        self._is_possible = has_same_tensors and not self.local_model.list_local_names()
+        if not self._is_possible:
+            logger.warning(
+                "this loop cannot evaluate the champion, because %s; call compare_challenger",
+                "it has local tensors" if has_same_tensors else "the models have other tensors",
+            )
+        return self._is_possible
+
+    def _evaluate(self, model_name: str, release: Release) -> Evaluation:
+        model = Model(release.version, release.digest, release.published_weights)
+        return self.local_model.evaluate_other_weights(model, {})

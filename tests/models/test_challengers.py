@@ -1,0 +1,129 @@
+"""A challenger is compared with its champion on the same rows, and promoted."""
+
+import json
+
+import numpy as np
+import pytest
+from support.cluster import start_cluster
+from support.commands import read_json, run_command
+from support.members import EVALUATION, PerturbedModel
+from support.models import add_model, connect_to_model, create_weights
+
+from layerfair import Client, Evaluation
+from layerfair.client import compare_challenger, fetch_attachments
+from layerfair.client.member import iterate_versions
+from layerfair.rounds.comparisons import StoredComparison, summarize_comparisons
+from layerfair.rounds.records import StoredEvaluation
+
+
+def create_comparison(member_id, challenger, champion, losses=(0.5, 0.5)):
+    pairs = zip(losses, (challenger, champion), strict=True)
+    return StoredComparison(("a", "b"), *(StoredEvaluation(member_id, 0, *p, 100) for p in pairs))
+
+
+def test_worst_members_are_selected_by_both_scores():
+    # Selecting by the champion's score alone would choose the two that gain from noise.
+    scores = [(0.9, 0.3), (0.9, 0.3), (0.4, 0.5), (0.3, 0.6), *[(0.9, 0.8)] * 16]
+    comparisons = [create_comparison(str(index), *pair) for index, pair in enumerate(scores)]
+    comparisons.append(create_comparison("failed", None, 0.1, (None, 0.5)))
+    result = summarize_comparisons(comparisons, "balanced_accuracy")
+    assert (result.metric, result.challenger_failure_count) == ("accuracy", 1)
+    assert list(vars(result.worst_decile).values()) == pytest.approx([2, 0.35, 0.55, -0.2, 0.1])
+    assert (result.all_members.member_count, result.all_members.gain) == (20, pytest.approx(0.12))
+
+
+def test_lower_loss_is_a_gain():
+    result = summarize_comparisons([create_comparison("a", None, None, (0.25, 1.0))], "accuracy")
+    assert result.metric == "loss"
+    assert list(vars(result.worst_decile).values()) == [1, 0.25, 1.0, 0.75, None]
+
+
+def attach_file(cluster, model_name, name, content):
+    (path := cluster.directory / name).write_bytes(content)
+    run_command(cluster.admin_kit, "attachment", "add", path, "--model", model_name)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.1, release_approval="manual") as cluster:
+        attach_file(cluster, "default", "old.json", b"1")
+        run_command(cluster.admin_kit, "model", "release", 0)
+        yield cluster
+
+
+def test_challenger_with_other_tensors_is_compared_and_promoted(cluster):
+    admin, (weak, strong, _) = cluster.admin_kit, cluster.member_kits.values()
+    add_model(cluster, "wide", "--challenges", "default", "--set", "priority_exponent=3")
+    attach_file(cluster, "wide", "new.json", b"2")
+
+    def compare_scores(kit, challenger_accuracy, champion_accuracy):
+        def evaluate_release(model_name, release):
+            assert ("encoder.weight" in release.weights) == (model_name == "wide")
+            accuracy = challenger_accuracy if model_name == "wide" else champion_accuracy
+            return Evaluation(0.5, accuracy, 100)
+
+        return compare_challenger(kit, "wide", evaluate_release)
+
+    assert not compare_scores(weak, 0.4, 0.6)
+    run_command(admin, "model", "release", 0, "--model", "wide")
+    assert "no member has scored" in run_command(
+        admin, "models", "promote", "wide", expected_code=1
+    )
+    assert compare_scores(weak, 0.4, 0.6)
+    assert compare_scores(strong, 1.0, 0.7)
+    assert not compare_scores(weak, 0.9, 0.6)
+    result = read_json(admin, "models", "compare", "wide")["result"]
+    assert result["worst_decile"]["gain"] == pytest.approx(-0.2)
+    assert result["all_members"]["gain"] == pytest.approx(0.05)
+    error = run_command(admin, "models", "promote", "wide", expected_code=1)
+    assert "worse by 0.2 for the worst 10%" in error
+
+    trained = connect_to_model(cluster, "wide")[0].complete_round()
+    run_command(admin, "model", "release", 1, "--model", "wide")
+    assert read_json(admin, "models", "compare", "wide")["compared_member_count"] == 0
+    assert compare_scores(weak, 0.7, 0.6)
+    assert compare_scores(strong, 0.1, 0.2)
+    run_command(admin, "member", "revoke", "member-002")
+    assert "priority_exponent=3" in run_command(admin, "models", "promote", "wide")
+    with Client(weak) as client:
+        assert fetch_attachments(weak, client.fetch_release().version) == {"new.json": b"2"}
+        assert fetch_attachments(weak, 0) == {"old.json": b"1"}
+        for weights in (client.fetch_release().weights, client.fetch_model().weights):
+            assert weights.keys() == create_weights().keys()
+            assert all(np.array_equal(weights[name], trained.weights[name]) for name in weights)
+
+
+def test_member_loop_compares_a_challenger_with_the_same_tensors(cluster):
+    admin = cluster.admin_kit
+    run_command(admin, "models", "add", "copy", "--from", "default", "--challenges", "default")
+    connect_to_model(cluster, "copy")[1].complete_round()
+    run_command(admin, "model", "release", 1, "--model", "copy")
+
+    class VersionScores(PerturbedModel):
+        def evaluate_weights(self):
+            return Evaluation(0.5, 0.75 if self.model.version else 0.5, 100)
+
+    kit = cluster.member_kits["member-001"]
+    assert fetch_attachments(kit, model_name="copy") == {"old.json": b"1"}
+    assert list(iterate_versions(kit, VersionScores(), model_name="copy", once=True)) == [1]
+    result = read_json(admin, "models", "compare", "copy")["result"]["worst_decile"]
+    assert (result["challenger"], result["champion"]) == (0.75, 0.5)
+
+
+def test_comparison_needs_the_current_releases_and_equal_rows(cluster):
+    add_model(cluster, "wide", "--challenges", "default")
+    run_command(cluster.admin_kit, "model", "release", 0, "--model", "wide")
+    member, default = (connect_to_model(cluster, name)[0] for name in ("wide", "default"))
+    challenger, champion = member.fetch_model(), default.fetch_model()
+
+    def put_comparison(api, first, second):
+        body = json.dumps({"challenger": first, "champion": second}).encode()
+        return api.request("PUT", "/v1/comparison", body)
+
+    first, second = challenger.create_evaluation(), champion.create_evaluation()
+    assert put_comparison(member, second, first).problem == (410, "evaluation_window_closed")
+    fewer = champion.create_evaluation(sample_count=EVALUATION.sample_count - 1)
+    assert put_comparison(member, first, fewer).problem == (422, "invalid_update")
+    assert put_comparison(default, first, second).problem == (404, "not_found")
+    assert member.request("GET", "/v1/admin/comparison").problem == (403, "forbidden")
+    assert put_comparison(member, first, second).status == 204
