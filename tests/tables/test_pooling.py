@@ -7,9 +7,9 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from layerfair.aggregation.differencing import can_isolate_members
-from layerfair.aggregation.table_statistics import StatisticsPool
 from layerfair.errors import ConfigurationError
+from layerfair.pooling.columns import StatisticsPool
+from layerfair.pooling.differencing import can_isolate_members
 from layerfair.protocol.statistics import Contribution, StatisticsRequest, parse_document
 from layerfair.tables import read_table
 from layerfair.tables.summary import summarize_table

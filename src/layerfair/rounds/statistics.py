@@ -45,7 +45,7 @@ class Fingerprints:
 
     contributions: list[str]
     terms: dict[str, list[str]]
-    """By column, as in `aggregation.differencing`."""
+    """By column, as in `pooling.differencing`."""
 
 
 def get_request_key(name: str) -> str:

@@ -15,15 +15,15 @@ from layerfair.admin_actions.statistics import (
     list_published_requests,
     publish_statistics,
 )
-from layerfair.aggregation.differencing import (
+from layerfair.errors import RequestError, UnavailableError
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.pooling.columns import StatisticsPool
+from layerfair.pooling.differencing import (
     ROW_COUNT_COLUMN,
     can_isolate_members,
     compute_fingerprint,
     list_term_fingerprints,
 )
-from layerfair.aggregation.table_statistics import StatisticsPool
-from layerfair.errors import RequestError, UnavailableError
-from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.statistics import (
     Contribution,
     RequestState,
