@@ -10,6 +10,7 @@ import shutil
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import lru_cache
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair.compute.row_objects import get_row_encoding
@@ -28,6 +29,8 @@ from layerfair.tensors.quantization import get_encoded_size
 
 # From all sources together. All workers fetch at once, and more overflows the network's queues.
 _BATCH_BYTES = 3 << 20
+# Most rows lack the same tiles, so their plans are cached.
+_PLAN_COUNT = 64
 _EMPTY_CODEC_HEADER = bytes(CODEC_HEADER_BYTES)
 
 
@@ -35,10 +38,10 @@ def get_record_size(worker: Worker, row_id: str) -> int:
     return RECORD_PREFIX_BYTES + worker.tiling.tile_sizes[get_row_encoding(row_id) or "float32"]
 
 
-def locate_saved_tile(worker: Worker, tile_index: int) -> int:
+def locate_saved_tile(layout: Layout, tile_index: int) -> int:
     """Return the index of its record. Each shard's tiles are adjacent, and so share pages."""
-    shard_index, _, record_index = worker.layout.locate_chunk(tile_index)
-    return shard_index * worker.layout.stripe_count + record_index
+    shard_index, _, record_index = layout.locate_chunk(tile_index)
+    return shard_index * layout.stripe_count + record_index
 
 
 def can_save_tiles(worker: Worker, row_ids: Iterable[str], tile_count: int) -> bool:
@@ -47,16 +50,24 @@ def can_save_tiles(worker: Worker, row_ids: Iterable[str], tile_count: int) -> b
 
 
 def save_tiles(worker: Worker, row_id: str, tiles: Mapping[int, Buffer]) -> None:
-    size, records = get_record_size(worker, row_id), {}
-    for index, tile in tiles.items():
-        shard_index, stripe_index, _ = worker.layout.locate_chunk(index)
-        checksum = compute_checksum(row_id, shard_index, stripe_index, _EMPTY_CODEC_HEADER, tile)
-        records[locate_saved_tile(worker, index) * size] = checksum + _EMPTY_CODEC_HEADER, tile
-    path, flags = worker.scratch.tiles / row_id, os.O_WRONLY | os.O_CREAT
+    size, header = get_record_size(worker, row_id), _EMPTY_CODEC_HEADER
+    path, flags = f"{worker.scratch.tiles}/{row_id}", os.O_WRONLY | os.O_CREAT
     with suppress(OSError), open(os.open(path, flags, 0o600), "wb", buffering=0) as file:
-        for span in merge_ranges(records, size):
-            parts = [part for offset in span[::size] for part in records[offset]]
-            os.pwritev(file.fileno(), parts, span.start)
+        for record_index, run in _plan_saves(worker.layout, tuple(tiles)):
+            parts: list[Buffer] = []
+            for index, shard_index, stripe_index in run:
+                checksum = compute_checksum(row_id, shard_index, stripe_index, header, tiles[index])
+                parts += checksum + header, tiles[index]
+            os.pwritev(file.fileno(), parts, record_index * size)
+
+
+@lru_cache(maxsize=_PLAN_COUNT)
+def _plan_saves(
+    layout: Layout, tile_indexes: tuple[int, ...]
+) -> list[tuple[int, list[tuple[int, int, int]]]]:
+    """Return each run of adjacent records: its first index, and each tile, shard and stripe."""
+    tiles = {locate_saved_tile(layout, i): (i, *layout.locate_chunk(i)[:2]) for i in tile_indexes}
+    return [(span.start, [tiles[index] for index in span]) for span in merge_ranges(tiles, 1)]
 
 
 async def list_holders(worker: Worker, row_ids: Sequence[str]) -> tuple[Holders, set[int]]:
@@ -103,7 +114,7 @@ def _list_absent_tiles(
     with suppress(OSError), (worker.scratch.tiles / row_id).open("rb", buffering=0) as file:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
         size = get_record_size(worker, row_id)
-        offsets = {index: locate_saved_tile(worker, index) * size for index in tile_indexes}
+        offsets = {index: locate_saved_tile(worker.layout, index) * size for index in tile_indexes}
         return [i for i in offsets if not any(os.pread(file.fileno(), CHECKSUM_BYTES, offsets[i]))]
     return tile_indexes
 
@@ -115,16 +126,13 @@ async def fetch_tiles(
     receive_tiles: Callable[[str, dict[int, Buffer]], None],
 ) -> None:
     """Pass each row's tiles to `receive_tiles`, in one or more calls. Indexes must be ascending."""
-    data_count, pending = worker.layout.data_count, deque[tuple[str, list[int], int]]()
+    data_count, pending = worker.layout.data_count, deque[tuple[str, tuple[int, ...], int]]()
     for row_id, indexes in tiles_by_row.items():
-        stripes = [
-            list(group) for _, group in itertools.groupby(indexes, lambda i: i // data_count)
-        ]
         stripe_bytes = data_count * get_record_size(worker, row_id)
         # A row of format 1 is fetched as one range of bytes, which must have no long gap.
         length = max(1, _BATCH_BYTES // stripe_bytes) if get_row_encoding(row_id) else 1
-        for run in (stripes[start : start + length] for start in range(0, len(stripes), length)):
-            pending.append((row_id, list(itertools.chain(*run)), len(run) * stripe_bytes))
+        for run, stripe_count in _split_stripes(tuple(indexes), data_count, length):
+            pending.append((row_id, run, stripe_count * stripe_bytes))
 
     async def fetch_pending() -> None:
         while pending:
@@ -147,8 +155,19 @@ async def fetch_tiles(
     await gather_or_cancel(fetch_pending() for _ in range(2))
 
 
+@lru_cache(maxsize=_PLAN_COUNT)
+def _split_stripes(
+    tile_indexes: tuple[int, ...], data_count: int, max_stripe_count: int
+) -> list[tuple[tuple[int, ...], int]]:
+    """Return runs of tiles, each with its number of stripes."""
+    groups = itertools.groupby(tile_indexes, lambda index: index // data_count)
+    stripes = [list(group) for _, group in groups]
+    runs = (stripes[i : i + max_stripe_count] for i in range(0, len(stripes), max_stripe_count))
+    return [(tuple(itertools.chain(*run)), len(run)) for run in runs]
+
+
 def _plan_fetch(
-    worker: Worker, row_id: str, tile_indexes: Sequence[int]
+    worker: Worker, row_id: str, tile_indexes: tuple[int, ...]
 ) -> tuple[FragmentRequest, list[slice]]:
     """Return the request and, for a row of format 1, each tile's bytes within its chunks."""
     tiling, chunk_indexes, byte_ranges = worker.tiling, tile_indexes, []
@@ -161,10 +180,16 @@ def _plan_fetch(
         starts = [value_size * (tile[0].tensor.start + tile[0].start) for tile in tiles]
         stops = [value_size * (tile[-1].tensor.start + tile[-1].stop) for tile in tiles]
         chunk_size = worker.network.get_layout(reference).chunk_size
-        chunk_indexes = range(starts[0] // chunk_size, -(-stops[-1] // chunk_size))
+        chunk_indexes = tuple(range(starts[0] // chunk_size, -(-stops[-1] // chunk_size)))
         offset = chunk_indexes[0] * chunk_size
         byte_ranges = [slice(a - offset, b - offset) for a, b in zip(starts, stops, strict=True)]
-    shards_by_stripe = defaultdict(list)
-    for shard_index, stripe_index, _ in map(worker.layout.locate_chunk, chunk_indexes):
-        shards_by_stripe[stripe_index].append(shard_index)
-    return FragmentRequest(reference, shards_by_stripe), byte_ranges
+    return FragmentRequest(reference, _group_shards(worker.layout, chunk_indexes)), byte_ranges
+
+
+@lru_cache(maxsize=_PLAN_COUNT)
+def _group_shards(layout: Layout, chunk_indexes: tuple[int, ...]) -> dict[int, tuple[int, ...]]:
+    """Return the chunks' shards by stripe."""
+    shards_by_stripe: dict[int, tuple[int, ...]] = defaultdict(tuple)
+    for shard_index, stripe_index, _ in map(layout.locate_chunk, chunk_indexes):
+        shards_by_stripe[stripe_index] += (shard_index,)
+    return dict(shards_by_stripe)

@@ -85,7 +85,8 @@ class TileLoader:
         shard_index, _, record_index = worker.layout.locate_chunk(index)
         rows = self._read_records(index, shard_index, record_index, self._records)
         directory = str(worker.scratch.tiles)
-        if rows := self._read_records(index, directory, locate_saved_tile(worker, index), rows):
+        saved_index = locate_saved_tile(worker.layout, index)
+        if rows := self._read_records(index, directory, saved_index, rows):
             await self._fetch_rows(index, rows)
             # The saved tiles may be in a new file now, and a missing shard may have been repaired.
             self._close_rows(rows)

@@ -4,6 +4,8 @@ The code cannot detect corruption itself, so no fragment is used before its chec
 A checksum also covers the record's position, which exposes a misdirected write.
 """
 
+import ctypes
+import itertools
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cache, lru_cache
 from typing import Any
@@ -12,7 +14,7 @@ import numpy as np
 from pyeclib.ec_iface import ECDriver
 from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
-from layerfair.storage.isal import BACKEND_NAME, compute_parity
+from layerfair.storage.isal import BACKEND_NAME, compute_fragments
 from layerfair.storage.layout import CHECKSUM_BYTES, CODEC_HEADER_BYTES, RECORD_PREFIX_BYTES, Layout
 
 Buffer = bytes | bytearray | memoryview
@@ -49,9 +51,9 @@ def unwrap_record(
     object_id: str, shard_index: int, stripe_index: int, record: memoryview
 ) -> memoryview | None:
     """Return the record's fragment, or None if its checksum is wrong."""
-    fragment = record[CHECKSUM_BYTES:]
-    checksum = compute_fragment_checksum(object_id, shard_index, stripe_index, fragment)
-    return fragment if record[:CHECKSUM_BYTES] == checksum else None
+    header, payload = record[CHECKSUM_BYTES:RECORD_PREFIX_BYTES], record[RECORD_PREFIX_BYTES:]
+    checksum = compute_checksum(object_id, shard_index, stripe_index, header, payload)
+    return record[CHECKSUM_BYTES:] if record[:CHECKSUM_BYTES] == checksum else None
 
 
 @lru_cache(maxsize=256)
@@ -84,9 +86,8 @@ def encode_stripes(
                 parity_addresses[fragment_index] = address + payload_start
         if parity_addresses:
             start = np.frombuffer(stripe, np.uint8).ctypes.data
-            compute_parity(
-                chunk_size, range(start, start + stripe_size, chunk_size), parity_addresses
-            )
+            chunk_addresses = dict(enumerate(range(start, start + stripe_size, chunk_size)))
+            compute_fragments(chunk_size, chunk_addresses, parity_addresses)
         for (shard_index, records, _), fragment_index in zip(shards, fragment_indexes, strict=True):
             header, payload = headers[fragment_index], records[payload_range]
             checksum = compute_checksum(object_id, shard_index, stripe_index, header, payload)
@@ -100,9 +101,26 @@ def recover_fragments(
     """Return the stripe's fragments in `shard_indexes`, from those or any k others by shard."""
     fragments = dict(available)
     if missing := [shard_index for shard_index in shard_indexes if shard_index not in available]:
-        driver = _select_driver(layout, [*available, *missing])
-        sources = [bytes(fragment) for fragment in available.values()]
-        for shard_index in missing:
+        headers = _build_headers(_select_driver(layout, missing), layout.stripe_size)
+        size, sources, outputs = CODEC_HEADER_BYTES + layout.chunk_size, {}, {}
+        for shard_index, fragment in itertools.islice(available.items(), layout.data_count):
             fragment_index = layout.get_fragment_index(shard_index, stripe_index)
-            fragments[shard_index] = driver.reconstruct(sources, [fragment_index])[0]
+            sources[fragment_index] = _get_payload_address(fragment, size)
+        if len(sources) < layout.data_count:
+            raise ValueError(f"decoding needs {layout.data_count} fragments, not {len(sources)}")
+        for shard_index in dict.fromkeys(missing):
+            fragment_index = layout.get_fragment_index(shard_index, stripe_index)
+            fragment = fragments[shard_index] = bytearray(size)
+            fragment[:CODEC_HEADER_BYTES] = headers[fragment_index]
+            outputs[fragment_index] = _get_payload_address(fragment, size)
+        compute_fragments(layout.chunk_size, sources, outputs)
     return [fragments[shard_index] for shard_index in shard_indexes]
+
+
+def _get_payload_address(fragment: Buffer, size: int) -> int:
+    if len(fragment) != size:
+        raise ValueError(f"a fragment has {len(fragment)} bytes, expected {size}")
+    try:  # This takes a fifth of NumPy's time, but needs a writable buffer.
+        return ctypes.addressof(ctypes.c_char.from_buffer(fragment, CODEC_HEADER_BYTES))
+    except TypeError:
+        return int(np.frombuffer(fragment, np.uint8).ctypes.data) + CODEC_HEADER_BYTES

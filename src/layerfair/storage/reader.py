@@ -5,7 +5,6 @@ import random
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import cache
 
 from layerfair._support.quorum import get_minority_count
 from layerfair.errors import UnavailableError
@@ -14,12 +13,12 @@ from layerfair.rpc.timing import HEARTBEAT_SECONDS, TRANSFER_HEDGE_SECONDS
 from layerfair.storage.codec import Buffer, recover_fragments, unwrap_record
 from layerfair.storage.layout import CODEC_HEADER_BYTES, ObjectReference
 from layerfair.storage.network import ShardNetwork, ShardQuery
+from layerfair.storage.read_plan import Holder, Sources, choose_reads
 from layerfair.storage.shards import RecordAddress
 
 _PREFETCH_BATCH_COUNT = 4
 
-_Holder = tuple[int, int]  # (Server index, shard index)
-Holders = dict[str, list[_Holder]]
+Holders = dict[str, list[Holder]]
 
 
 class ObjectLostError(UnavailableError):
@@ -42,11 +41,11 @@ class FragmentRequest:
 @dataclass
 class _RequestState:
     request: FragmentRequest
-    holders: list[_Holder]
+    holders: list[Holder]
     """The best first."""
     fragments: dict[int, dict[int, Buffer]] = field(default_factory=lambda: defaultdict(dict))
     """By stripe and shard."""
-    requested_stripes: dict[_Holder, set[int]] = field(default_factory=dict)
+    requested_stripes: dict[Holder, set[int]] = field(default_factory=dict)
 
 
 _Reads = list[tuple[_RequestState, RecordAddress]]  # From one server.
@@ -145,100 +144,57 @@ class ObjectReader:
 
         A request's stripes are planned together at first, and one at a time after a failure.
         """
-        choices = []
+        choices, data_count = [], self.network.table.majority_count
         for state in states:
             stripes, requested = state.request.shards_by_stripe, state.requested_stripes
             incomplete = [
                 index
                 for index, shards in stripes.items()
-                if len(available := state.fragments[index]) < self.network.table.majority_count
-                and not available.keys() >= set(shards)
+                if len(available := state.fragments[index]) < data_count
+                and not all(map(available.__contains__, shards))
             ]
             for group in [[index] for index in incomplete] if requested else [incomplete]:
-                candidates = [
+                candidates = tuple(
                     holder
                     for holder in state.holders
                     if holder[0] not in unusable_servers
                     and group[0] not in requested.get(holder, ())
-                ]
+                )
                 choices.append((state, self._choose_reads(state, group, candidates, avoided)))
         reads: dict[int, _Reads] = defaultdict(list)
         for state, choice in choices:
             for holder, indexes in choice.items():
                 state.requested_stripes.setdefault(holder, set()).update(indexes)
-                address = RecordAddress(state.request.reference, holder[1], tuple(indexes))
+                address = RecordAddress(state.request.reference, holder[1], indexes)
                 reads[holder[0]].append((state, address))
         return reads
 
     def _choose_reads(
-        self, state: _RequestState, stripes: list[int], candidates: list[_Holder], avoided: set[int]
-    ) -> Mapping[_Holder, list[int]]:
-        """Choose between the requested shards and any k shards, by the cost of reading them.
-
-        All `stripes` have fragments of the same shards so far.
-        """
-        request, available = state.request, state.fragments[stripes[0]]
-        data_count, own_index = self.network.table.majority_count, self.network.server_index
-        best_holders: dict[int, _Holder] = {}
-        for holder in candidates:
-            if holder[1] not in available:
-                best_holders.setdefault(holder[1], holder)
-        missing = defaultdict(list)
-        for stripe_index in stripes:
-            for shard_index in request.shards_by_stripe[stripe_index]:
-                if shard_index not in available:
-                    missing[shard_index].append(stripe_index)
-        options = []  # Decoding a stripe costs as much as transferring one more record.
-        if missing.keys() <= best_holders.keys():
-            options.append(({best_holders[shard]: item for shard, item in missing.items()}, 0))
-        if len(best_holders) >= (required_count := data_count - len(available)):
-            holders = [*best_holders.values()]
-            sources = self._choose_sources(request, stripes, holders, required_count, avoided)
-            options.append((sources, len(stripes)))
-        if not options and not self.unresponsive_servers:
-            raise ObjectLostError(request.reference.object_id)
-        if not options:
-            raise UnavailableError(
-                f"stripe {stripes[0]} of object {request.reference.object_id} has "
-                f"{len(available) + len(best_holders)} of the {data_count} readable fragments "
-                "that it needs"
-            )
-        return min(
-            options,
-            key=lambda option: (
-                any(index in avoided for index, _ in option[0]),
-                option[1] + sum(len(item) for h, item in option[0].items() if h[0] != own_index),
-            ),
-        )[0]
-
-    def _choose_sources(
         self,
-        request: FragmentRequest,
+        state: _RequestState,
         stripes: list[int],
-        holders: list[_Holder],
-        count: int,
+        candidates: tuple[Holder, ...],
         avoided: set[int],
-    ) -> dict[_Holder, list[int]]:
-        """Choose `count` holders for each stripe. Prefer chunks: parity is read from the disk."""
-        layout, own_index = self.network.get_layout(request.reference), self.network.server_index
-        last_resorts = avoided | self.unresponsive_servers
-
-        @cache
-        def choose_holders(stripe_index: int) -> list[_Holder]:
-            return sorted(
-                holders,
-                key=lambda holder: (
-                    holder[0] in last_resorts,
-                    holder[0] != own_index,
-                    layout.get_fragment_index(holder[1], stripe_index) >= layout.data_count,
-                ),
-            )[:count]
-
-        stripes_by_holder = defaultdict(list)
-        for index in stripes:
-            for holder in choose_holders(index % layout.server_count):  # The layout's period.
-                stripes_by_holder[holder].append(index)
-        return stripes_by_holder
+    ) -> Mapping[Holder, tuple[int, ...]]:
+        """All `stripes` have fragments of the same shards so far."""
+        request, available = state.request, frozenset(state.fragments[stripes[0]])
+        layout = self.network.get_layout(request.reference)
+        sources = Sources(
+            self.network.server_index,
+            candidates,
+            frozenset(avoided),
+            frozenset(self.unresponsive_servers),
+        )
+        required = tuple((index, tuple(request.shards_by_stripe[index])) for index in stripes)
+        if (choice := choose_reads(layout, required, available, sources)) is not None:
+            return choice
+        if not self.unresponsive_servers:
+            raise ObjectLostError(request.reference.object_id)
+        raise UnavailableError(
+            f"stripe {stripes[0]} of object {request.reference.object_id} has "
+            f"{len(available.union(shard for _, shard in candidates))} of the "
+            f"{layout.data_count} readable fragments that it needs"
+        )
 
     def _unwrap_records(self, reads: _Reads, records: memoryview) -> None:
         offset = 0

@@ -178,17 +178,15 @@ class ShardStore:
     def _read_shard(self, address: RecordAddress, content: memoryview) -> None:
         layout, shard_index = address.reference.get_layout(self._server_count), address.shard_index
         object_id, size = address.reference.object_id, layout.record_size
-        offsets = [layout.get_record_offset(shard_index, i) for i in address.stripe_indexes]
+        offsets, spans, parity = _plan_reads(layout, shard_index, address.stripe_indexes)
         records = {offset: content[i * size : (i + 1) * size] for i, offset in enumerate(offsets)}
-        parity_offset = layout.get_parity_offset(shard_index)
-        parity = merge_ranges((i for i in offsets if i >= parity_offset), size, _MAX_GAP_BYTES)
         with (
             self._record_damage(object_id, shard_index),
             open(self.get_path(object_id, shard_index), "rb", buffering=0) as file,
         ):
             for span in parity:
                 os.posix_fadvise(file.fileno(), span.start, len(span), os.POSIX_FADV_WILLNEED)
-            for span in merge_ranges(offsets, size):
+            for span in spans:
                 with suppress(OSError):  # Its records are then read one at a time.
                     os.preadv(file.fileno(), [records[i] for i in span[::size]], span.start)
             for stripe_index, offset in zip(address.stripe_indexes, offsets, strict=True):
@@ -329,6 +327,17 @@ def merge_ranges(offsets: Iterable[int], size: int, max_gap: int = 0) -> list[ra
         is_merged = ranges and offset <= ranges[-1].stop + max_gap
         ranges.append(range(ranges.pop().start if is_merged else offset, offset + size))
     return ranges
+
+
+@lru_cache(maxsize=256)
+def _plan_reads(
+    layout: Layout, shard_index: int, stripe_indexes: tuple[int, ...]
+) -> tuple[list[int], list[range], list[range]]:
+    """Return the records' offsets, their ranges in the file, and the ranges of parity."""
+    offsets = [layout.get_record_offset(shard_index, index) for index in stripe_indexes]
+    size, parity_offset = layout.record_size, layout.get_parity_offset(shard_index)
+    parity = merge_ranges((i for i in offsets if i >= parity_offset), size, _MAX_GAP_BYTES)
+    return offsets, merge_ranges(offsets, size), parity
 
 
 @lru_cache(maxsize=256)
