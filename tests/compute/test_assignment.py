@@ -19,7 +19,21 @@ def find_chunk_owners(servers):
 
 
 def find_layer_owners(servers):
-    return dict(enumerate(assign_layers(SCHEMA, 600, 9, servers)))
+    return dict(enumerate(assign_layers(SCHEMA, 600, 9, servers)[0]))
+
+
+def test_next_owner_of_every_layer_has_its_copy():
+    schema = build_schema({f"layer{i}.weight": np.zeros(2000, np.float32) for i in range(7)})
+    holders = assign_layers(schema, 1000, 9, range(9))
+    for failed_indexes in itertools.combinations(range(9), 4):
+        (owners,) = assign_layers(schema, 1000, 9, [i for i in range(9) if i not in failed_indexes])
+        for index, owner in enumerate(owners):
+            assert owner in [servers[index] for servers in holders]
+
+
+@pytest.mark.parametrize(("row_count", "copy_count"), [(64, 0), (1000, 4), (2000, 3), (5000, 0)])
+def test_copies_are_limited_by_their_gain_and_memory(row_count, copy_count):
+    assert len(assign_layers(SCHEMA, row_count, 9, range(9))) == 1 + copy_count
 
 
 @pytest.mark.parametrize(

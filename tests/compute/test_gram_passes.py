@@ -150,10 +150,16 @@ def test_step_conflicts_with_no_update_after_many_passes_and_a_retry(tmp_path, m
         assert layer["min_cosine"] == pytest.approx(cosines.min(), abs=1e-6)
 
 
-@pytest.mark.parametrize("is_coordinator_killed", [True, False])
-def test_only_the_lost_layers_are_computed_again(tmp_path, monkeypatch, is_coordinator_killed):
+@pytest.mark.parametrize(
+    ("is_coordinator_killed", "has_copies"), [(True, False), (False, False), (True, True)]
+)
+def test_only_the_lost_layers_are_computed_again(
+    tmp_path, monkeypatch, is_coordinator_killed, has_copies
+):
     module = "coordinator.precomputation"
     constants = {f"{module}._MIN_PRODUCTS": 0, f"{module}._BATCH_ROWS": 1}
+    if has_copies:
+        constants["compute.assignment._MIN_COPIED_PRODUCTS"] = 0
     Injector(tmp_path, monkeypatch, constants=constants)
     weights = {f"layer{index}.weight": np.zeros(5000, np.float32) for index in range(6)}
     generator, updates = np.random.default_rng(0), {}
@@ -173,6 +179,8 @@ def test_only_the_lost_layers_are_computed_again(tmp_path, monkeypatch, is_coord
         for index in range(4):
             submit_update(index)
         coordinators = wait_until(lambda: find_servers("Gram entries of 4 updates"))
+        if has_copies:
+            wait_until(lambda: len(find_servers("copied Gram matrices of 4 rows")) == 3)
         next(s for s in cluster.servers if (s in coordinators) == is_coordinator_killed).kill()
         # Without a new coordinator no pass is due, so only the prefetch can save these tiles.
         directories = [Scratch(s.data_directory).tiles for s in cluster.servers if s.is_running()]
@@ -180,6 +188,6 @@ def test_only_the_lost_layers_are_computed_again(tmp_path, monkeypatch, is_coord
         for index in (1, 4):
             submit_update(index)
         actual = clients[0].fetch_model(after_version=0, timeout=120).weights
-        assert find_servers("resumed Gram matrices of 4 rows in 4 layers")
+        assert find_servers(f"resumed Gram matrices of 4 rows in {6 if has_copies else 4} layers")
     for name, expected in FairAggregator(weights).aggregate(updates.values()).weights.items():
         np.testing.assert_allclose(actual[name], expected, atol=1e-5)

@@ -3,26 +3,35 @@
 When a further server fails, only its own work moves, so the others keep what they have computed.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
+from layerfair._support.quorum import get_majority_count
 from layerfair.aggregation import LayerShape, partition_layers
 from layerfair.storage.layout import Layout
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.sketches import round_row_count
 from layerfair.tensors.tiles import get_tiling
 
+# Of the copies of Gram matrices on one server. A round's last rows are also copied after its close.
+_MAX_COPY_BYTES = 128 << 20
+# Rows² x values of the mean layer. With fewer, a copy costs more than it is likely to save.
+_MIN_COPIED_PRODUCTS = 1e9
 
-def _select_owner(
+
+def _list_successors(
     item_index: int, item_count: int, server_count: int, available: Container[int]
-) -> int:
-    """Split the items into one range per server. An unavailable server's range is split in turn."""
+) -> Iterator[int]:
+    """Split the items into one range per server. An unavailable server's range is split in turn.
+
+    Yield the item's owner, and then each server that would own it if the earlier ones failed.
+    """
     candidates, position = list(range(server_count)), 2 * item_index + 1
-    while True:
+    while candidates:
         index, position = divmod(position * len(candidates), 2 * item_count)
         if (owner := candidates.pop(index)) in available:
-            return owner
+            yield owner
 
 
 def list_layer_shapes(schema: ModelSchema) -> list[LayerShape]:
@@ -35,16 +44,24 @@ def assign_layers(
     server_count: int,
     server_indexes: Sequence[int],
     frozen_indexes: Sequence[int] = (),
-) -> tuple[int, ...]:
-    """Return each layer's server. Partitions for more rows are unions of those for fewer."""
-    partitions = partition_layers(
-        list_layer_shapes(schema), round_row_count(row_count), frozen_indexes
-    )
-    return tuple(
-        _select_owner(index, len(partitions), server_count, server_indexes)
+) -> list[tuple[int, ...]]:
+    """Return the layers' owners, and then for each copy the servers that would own them next.
+
+    Partitions for more rows are unions of those for fewer.
+    """
+    row_count, layers = round_row_count(row_count), list_layer_shapes(schema)
+    partitions = partition_layers(layers, row_count, frozen_indexes)
+    copy_count = 0
+    if row_count**2 * schema.coordinate_count > _MIN_COPIED_PRODUCTS * len(layers):
+        copy_bytes = 2 * row_count**2 * len(layers) / len(server_indexes)  # Float32 triangles.
+        max_failure_count = max(0, len(server_indexes) - get_majority_count(server_count))
+        copy_count = min(max_failure_count, int(_MAX_COPY_BYTES / copy_bytes))
+    holders = [
+        _list_successors(index, len(partitions), server_count, server_indexes)
         for index, partition in enumerate(partitions)
         for _ in partition
-    )
+    ]
+    return [tuple(next(servers) for servers in holders) for _ in range(1 + copy_count)]
 
 
 @dataclass(frozen=True)
@@ -68,8 +85,8 @@ def assign_chunks(layout: Layout, owner_indexes: tuple[int, ...]) -> dict[int, C
         if home_index in home:
             home[home_index].append(chunk_index)
         else:
-            owner = _select_owner(stripe_index, layout.stripe_count, layout.server_count, home)
-            substitute[owner].append(chunk_index)
+            owners = _list_successors(stripe_index, layout.stripe_count, layout.server_count, home)
+            substitute[next(owners)].append(chunk_index)
     return {
         index: ChunkShare(tuple(home.get(index, ())), tuple(substitute.get(index, ())))
         for index in range(layout.server_count)

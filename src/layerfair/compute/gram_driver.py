@@ -66,10 +66,10 @@ class GramMemory:
     ) -> messages.GramSession:
         """Compute only the entries that the servers lack. Rows are immutable objects."""
         server_count = job.control.table.server_count
-        owners = assign_layers(
+        owners, *copy_holders = assign_layers(
             self.schema, max_row_count, server_count, job.server_indexes, self.frozen_indexes
         )
-        layout = (owners, sketch_widths, self.frozen_indexes)
+        layout = (owners, sketch_widths, self.frozen_indexes, tuple(copy_holders))
         session, self.session = self.session, None
         if not set(job.server_indexes).issubset(self._server_indexes):
             session = None

@@ -23,6 +23,7 @@ from layerfair.aggregation.packed_matrix import Entries
 from layerfair.aggregation.passes.records import LayerStep, MeasuredStep
 from layerfair.compute import messages, tasks
 from layerfair.compute.assignment import assign_chunks, list_layer_shapes, split_share
+from layerfair.compute.gram_copies import GramCopies, export_new_rows
 from layerfair.compute.gram_task import compute_gram_rows
 from layerfair.compute.growing_gram import GrowingGram, count_new_entries, sum_entries
 from layerfair.compute.messages import GramSession
@@ -40,6 +41,7 @@ _MAX_BLOCK_BYTES = 20 << 20
 _FETCH_TASK_BYTES = 12 << 20
 # Passes are frequent when the close is near. At other times, the server may return before it.
 _PREFETCH_WINDOW_SECONDS = 30.0
+_PREFETCH_POLL_SECONDS = HEARTBEAT_SECONDS / 4
 # Summing fewer entries a layer holds the GIL most of the time.
 _MIN_THREADED_ENTRY_COUNT = 100_000
 # A solve holds the free variables' matrix and its factor, of up to half the rows, in float64.
@@ -54,9 +56,11 @@ class _SessionState:
     session: GramSession
     totals: dict[int, GrowingGram]
     """Those of this server's layers, except while a pass changes them."""
+    copies: GramCopies
     request: messages.GramRequest | None = None
     partials: dict[int, Entries] = field(default_factory=dict)
     solve_request: messages.SolveRequest | None = None
+    is_reduced: asyncio.Event = field(default_factory=asyncio.Event)
     is_replaced: asyncio.Event = field(default_factory=asyncio.Event)
 
     async def raise_when_replaced(self) -> NoReturn:
@@ -79,24 +83,29 @@ class GramService:
         self._schema = schema
         self._layers = list_layer_shapes(schema)
         self._state: _SessionState | None = None
+        self._export_lock = asyncio.Lock()
         # The tile indexes and rows of the latest fetch. A pass fetches whatever is absent anyway.
         self._fetched: tuple[Sequence[int], set[str]] = ((), set())
         self._prefetch: asyncio.Task[None] | None = None
 
     async def resume_session(self, session: GramSession) -> bytes:
         """Keep the matrices that `session` can use. Earlier sessions' requests fail from now on."""
-        previous, totals = self._state, {}
+        previous, matrices, own_index = self._state, {}, self._server_index
         if previous:
             previous.is_replaced.set()
-            totals = {
-                index: total
-                for index, total in previous.totals.items()
-                if session.layer_owners[index] == self._server_index
-                and session.sketch_widths[index] == previous.session.sketch_widths[index]
+            previous.copies.cancel_updates()
+            matrices = {
+                index: matrix
+                for index, matrix in (previous.copies.matrices | previous.totals).items()
+                if session.sketch_widths[index] == previous.session.sketch_widths[index]
             }
-        row_ids = max((total.row_ids for total in totals.values()), key=len, default=())
+        copies = {i: matrix for i, matrix in matrices.items() if session.has_copy(i, own_index)}
+        totals = {i: item for i, item in matrices.items() if session.layer_owners[i] == own_index}
+        # A copy may lag behind the matrices that this server already owned.
+        owned = [total for i, total in totals.items() if previous and i in previous.totals]
+        row_ids = max((total.row_ids for total in owned or totals.values()), key=len, default=())
         totals = {i: total for i, total in totals.items() if row_ids and total.row_ids == row_ids}
-        self._state = _SessionState(session, totals)
+        self._state = _SessionState(session, totals, GramCopies(own_index, self._control, copies))
         held = np.frombuffer(encode_json(messages.HeldLayers(row_ids, tuple(totals))), np.uint8)
         summary = await asyncio.to_thread(self._export_summary, totals)
         return safetensors.numpy.save({"held": held, "summary": summary})
@@ -105,11 +114,12 @@ class GramService:
         """A later session cancels the remaining tasks, which would delay its own."""
         state = self._get_state(request.session)
         state.request, state.partials = request, {}
-        self.cancel_prefetch()
+        state.is_reduced.clear()
+        self._cancel_prefetch()
         state.partials = await get_first_result(
             [self._compute_new_rows(request), state.raise_when_replaced()]
         )
-        self.cancel_prefetch()
+        self._cancel_prefetch()
         self._prefetch = asyncio.create_task(self._prefetch_after_failure(request))
         return b""
 
@@ -118,7 +128,12 @@ class GramService:
         request = self._state.request if self._state else None
         return request is not None and len(request.owner_indexes) < self._layout.server_count
 
-    def cancel_prefetch(self) -> None:
+    def cancel_tasks(self) -> None:
+        self._cancel_prefetch()
+        if self._state:
+            self._state.copies.cancel_updates()
+
+    def _cancel_prefetch(self) -> None:
         if self._prefetch:
             self._prefetch.cancel()
 
@@ -128,6 +143,14 @@ class GramService:
             {str(index): partials[index] for index in request.layer_indexes if index in partials}
         )
 
+    async def export_copies(self, request: messages.CopyRequest) -> bytes:
+        state = self._get_state(request.session)
+        await get_first_result([state.is_reduced.wait(), state.raise_when_replaced()])
+        async with self._export_lock:
+            response = await asyncio.to_thread(export_new_rows, dict(state.totals), request)
+        self._get_state(request.session)  # A later session may have changed the matrices.
+        return response
+
     async def reduce_partials(self, session: GramSession) -> bytes:
         """Extend this server's layers by the new rows. Return their sum over trainable layers."""
         state = self._get_state(session)
@@ -136,6 +159,7 @@ class GramService:
         owners = session.layer_owners
         indexes = tuple(i for i in request.layer_indexes if owners[i] == self._server_index)
         if not indexes:
+            state.copies.start_update(request)
             return b""
 
         async def fetch_partials(owner: int) -> dict[int, Entries]:
@@ -156,8 +180,9 @@ class GramService:
             }
 
         parts = await gather_or_cancel(map(fetch_partials, request.owner_indexes))
-        self._get_state(session)  # A later session may have taken over the matrices.
-        totals = {index: state.totals.pop(index, GrowingGram()) for index in indexes}
+        async with self._export_lock:
+            self._get_state(session)  # A later session may have taken over the matrices.
+            totals = {index: state.totals.pop(index, GrowingGram()) for index in indexes}
         entry_count = count_new_entries(len(request.kept_indexes), len(request.row_ids))
         thread_count = self._pool.worker_count if entry_count >= _MIN_THREADED_ENTRY_COUNT else 1
         batches = await gather_or_cancel(
@@ -167,6 +192,8 @@ class GramService:
         new_rows = {index: rows for batch in batches for index, rows in batch.items()}
         summary = await asyncio.to_thread(self._summarize_layers, new_rows)
         state.totals |= totals
+        state.is_reduced.set()
+        self._get_state(session).copies.start_update(request)
         return safetensors.numpy.save({"summary": summary})
 
     async def solve_layers(self, request: messages.SolveRequest) -> bytes:
@@ -213,19 +240,25 @@ class GramService:
     async def _prefetch_after_failure(self, request: messages.GramRequest) -> None:
         """If an owner fails soon, fetch the tiles that the next attempt will need from now on.
 
-        That attempt may first have to wait for an election.
+        That attempt may first have to wait for an election. A further failure changes the tiles.
         """
-        table, deadline = self._control.table, time.monotonic() + _PREFETCH_WINDOW_SECONDS
-        while (
-            owners := tuple(filter(table.is_up, request.owner_indexes))
-        ) == request.owner_indexes:
-            if time.monotonic() > deadline:
-                return
-            await sleep_until_tick(HEARTBEAT_SECONDS)
-        if len(owners) >= table.majority_count:
+        table, owners = self._control.table, request.owner_indexes
+        deadline = time.monotonic() + _PREFETCH_WINDOW_SECONDS
+
+        async def wait_for_failure() -> None:
+            while all(map(table.is_up, owners)) and time.monotonic() < deadline:
+                await sleep_until_tick(_PREFETCH_POLL_SECONDS)
+
+        async def fetch_share() -> None:
             share = assign_chunks(self._layout, owners)[self._server_index]
             with suppress(UnavailableError, OSError):
                 await self._fetch_substitutes(request.row_ids, share.substitute)
+            await wait_for_failure()
+
+        await wait_for_failure()
+        while table.majority_count <= len(up := tuple(filter(table.is_up, owners))) < len(owners):
+            owners, deadline = up, time.monotonic() + _PREFETCH_WINDOW_SECONDS
+            await get_first_result([fetch_share(), wait_for_failure()])
 
     async def _fetch_substitutes(self, row_ids: Sequence[str], tile_indexes: Sequence[int]) -> None:
         """Fetch the tiles of absent servers, for the rows that no earlier pass has fetched."""

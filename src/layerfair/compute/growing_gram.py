@@ -101,11 +101,11 @@ class GrowingGram:
     def get_squared_norms(self, row_ids: Sequence[str]) -> FloatArray:
         return self._squared_norms[self._find_rows(row_ids)]
 
-    def export_rows(self) -> Entries:
-        """Return all rows as new rows."""
+    def export_rows(self, kept_count: int = 0) -> Entries:
+        """Return the rows that follow the first `kept_count`, as new rows."""
         values = self._entries.values
-        batches = (values[indexes] for indexes in self._locate_new_entries(0))
-        return np.concatenate([*batches, self._squared_norms], dtype=values.dtype)
+        batches = (values[indexes] for indexes in self._locate_new_entries(kept_count))
+        return np.concatenate([*batches, self._squared_norms[kept_count:]], dtype=values.dtype)
 
     def replace_rows(
         self, row_ids: tuple[str, ...], kept_indexes: Sequence[int], parts: Sequence[Entries]

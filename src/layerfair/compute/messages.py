@@ -18,6 +18,7 @@ ASSEMBLE_PATH = "/compute/assemble"
 RELEASE_PATH = "/compute/release"
 # Between servers, during the reduce and assemble stages.
 PARTIALS_PATH = "/compute/partials"
+COPY_PATH = "/compute/copy"
 PAYLOADS_PATH = "/compute/payloads"
 # The body of a response with this status is the ID of an object that cannot be recovered.
 OBJECT_LOST_STATUS = 410
@@ -37,6 +38,11 @@ class GramSession:
     sketch_widths: tuple[int, ...]
     frozen_indexes: tuple[int, ...] = ()
     """The argument of `partition_layers`."""
+    copy_holders: tuple[tuple[int, ...], ...] = ()
+    """For each copy, its server by layer."""
+
+    def has_copy(self, layer_index: int, server_index: int) -> bool:
+        return any(holders[layer_index] == server_index for holders in self.copy_holders)
 
 
 @dataclass(frozen=True)
@@ -64,6 +70,14 @@ class GramRequest:
 class PartialsRequest:
     session: GramSession
     layer_indexes: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class CopyRequest:
+    session: GramSession
+    row_ids: tuple[str, ...]
+    kept_counts: dict[int, int]
+    """By layer index, how many of the first rows the copy already has."""
 
 
 @dataclass(frozen=True)

@@ -77,7 +77,7 @@ class ModelTasks:
         await repeat_forever(index_archive, _RETRY_SECONDS)
 
     async def close(self) -> None:
-        self.grams.cancel_prefetch()
+        self.grams.cancel_tasks()
         await self._control.close()
 
     async def coordinate_rounds(self, term_revision: int) -> None:

@@ -182,6 +182,7 @@ class StageRoutes:
             create_route(messages.RESUME_PATH, messages.GramSession, grams.resume_session),
             create_route(messages.GRAM_PATH, messages.GramRequest, grams.compute_partials),
             create_route(messages.PARTIALS_PATH, messages.PartialsRequest, grams.get_partials),
+            create_route(messages.COPY_PATH, messages.CopyRequest, grams.export_copies),
             create_route(messages.REDUCE_PATH, messages.GramSession, grams.reduce_partials),
             create_route(messages.SOLVE_PATH, messages.SolveRequest, grams.solve_layers),
             create_route(messages.COMBINE_PATH, messages.CombineRequest, models.combine_rows),
