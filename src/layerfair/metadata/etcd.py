@@ -143,6 +143,8 @@ class EtcdStore:
         )
         self._commits = CommitQueue(self._commit_group)
         self._notifier = ChangeNotifier(self._stream_changes)
+        self._raft_term = 0
+        self._read_timeout: asyncio.Timeout | None = None
 
     async def read(self, *ranges: Range | str) -> Snapshot:
         requested = normalize_ranges(ranges)
@@ -209,6 +211,7 @@ class EtcdStore:
             reply = await self.gateway.call("kv/txn", body, timeout)
             results = [response["response_txn"] for response in reply["responses"][: len(bodies)]]
             range_responses = reply["responses"][len(bodies) :]
+        self._record_raft_term(reply)
         revision = int(reply["header"]["revision"])
         revisions = [revision if result.get("succeeded") else None for result in results]
         return revisions, Snapshot(revision, _decode_ranges(ranges, range_responses))
@@ -259,7 +262,7 @@ class EtcdStore:
         unique_ranges = list({item for ranges in requests for item in ranges})
         operations = [*map(_encode_range, unique_ranges), self._ORDERING_OPERATION]
         try:
-            reply = await self.gateway.call("kv/txn", {"success": operations})
+            reply = await self._send_read({"success": operations})
             revision = int(reply["header"]["revision"])
             results = _decode_ranges(unique_ranges, reply["responses"][:-1])
         except (ReplyTooLargeError, QuotaExceededError):
@@ -269,6 +272,27 @@ class EtcdStore:
                 unique_ranges, revision, REQUEST_TIMEOUT_SECONDS
             )
         return [Snapshot(revision, {item: results[item] for item in ranges}) for ranges in requests]
+
+    async def _send_read(self, body: Json) -> Json:
+        """Send it again after an election, since a request to a leader that failed is lost.
+
+        Until its timeout, it would delay all later reads of this process.
+        """
+        while True:
+            with suppress(TimeoutError):
+                try:
+                    async with asyncio.timeout(None) as self._read_timeout:
+                        reply = await self.gateway.call("kv/txn", body)
+                finally:
+                    self._read_timeout = None
+                self._record_raft_term(reply)
+                return reply
+
+    def _record_raft_term(self, reply: Json) -> None:
+        term = int(reply["header"].get("raft_term", 0))
+        if 0 < self._raft_term < term and self._read_timeout and not self._read_timeout.expired():
+            self._read_timeout.reschedule(0)
+        self._raft_term = max(self._raft_term, term)
 
     async def _fetch_at_revision(
         self, ranges: list[Range], revision: int, timeout: float
