@@ -52,7 +52,8 @@ def choose_reads(
         options,
         key=lambda option: (
             any(index in sources.avoided_indexes for index, _ in option[0]),
-            option[1] + sum(len(item) for h, item in option[0].items() if h[0] != sources.own_index),
+            option[1]
+            + sum(len(item) for h, item in option[0].items() if h[0] != sources.own_index),
         ),
     )
     return {holder: tuple(indexes) for holder, indexes in choice.items()}
