@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import onnxruntime
+import pandas as pd
 import pytest
 import torch
 from scipy.special import expit
@@ -16,6 +17,7 @@ from layerfair.client import NoReleaseError
 from layerfair.cluster.local import LocalCluster
 from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.scoring import Scorer
+from layerfair.tables.preprocessing import Preprocessing, Standardization
 from layerfair.torch import save_initial_model, update_scorer
 
 TRUE_WEIGHT = [1.0, -1.0, 0.5, 0.0]
@@ -190,3 +192,41 @@ def test_transformers_model_of_three_classes_takes_any_sequence_length(cluster, 
     outputs = Scorer(path).score_rows(**inputs)
     assert (report.alerts, list(outputs)) == (None, ["logits", "probabilities"])
     np.testing.assert_allclose(outputs["logits"], model(**inputs).logits.detach(), atol=1e-3)
+
+
+def test_commands_build_and_run_a_scorer_of_tables(cluster, tmp_path):
+    for name, (features, labels) in {"training": TRAINING, "validation": VALIDATION}.items():
+        table = pd.DataFrame(10 * features + 3, columns=list("abcd")).assign(fraud=1 * labels)
+        table = table.assign(id=[f"{index:06}" for index in table.index])
+        table.to_csv(tmp_path / f"{name}.csv", sep=";", decimal=",", index=False)
+    (tmp_path / "definition.py").write_text("import torch\nmodel = torch.nn.Linear(4, 1)\n")
+    scales = dict.fromkeys("abcd", Standardization(mean=3, scale=10))
+    preprocessing = Preprocessing(standardizations=scales, vocabularies={})
+    (path := tmp_path / "preprocessing.json").write_bytes(preprocessing.to_json())
+    save_initial_model(create_model(TRUE_WEIGHT)[1], tmp_path / "fraud.safetensors")
+    run_command(cluster.admin_kit, "models", "add", "fraud", tmp_path / "fraud.safetensors")
+    run_command(cluster.admin_kit, "attachment", "add", path, "--model", "fraud")
+    run_command(cluster.admin_kit, "model", "release", 0, "--model", "fraud")
+
+    def run_scorer(arguments, expected_code=0):
+        kit = cluster.member_kits["north"]
+        return run_command(
+            kit, "scorer", *arguments.split(), expected_code=expected_code, cwd=tmp_path
+        )
+
+    update = "update scorer.onnx --model fraud --module definition:model --training training.csv"
+    update += " --validation validation.csv --baseline c --json --label "
+    assert "no columns are named 'label'" in run_scorer(update + "label", expected_code=1)
+    report = json.loads(run_scorer(update + "fraud"))
+    assert report["score"] == pytest.approx(
+        roc_auc_score(VALIDATION[1], VALIDATION[0] @ TRUE_WEIGHT)
+    )
+    assert report["baseline"]["low"] > 0
+
+    score = "score scorer.onnx validation.csv --id-column id --output "
+    assert "also an input" in run_scorer(score + "validation.csv", expected_code=1)
+    run_scorer(score + "scores.csv")
+    scores = pd.read_csv(tmp_path / "scores.csv", dtype={"id": str})
+    assert scores["id"].tolist() == table["id"].tolist()
+    assert scores["alert"].mean() == pytest.approx(report["alerts"]["rate"])
+    assert scores["probability"].mean() == pytest.approx(VALIDATION[1].mean(), rel=0.05)

@@ -21,6 +21,7 @@ from layerfair.cli import (
     move,
     release,
     report,
+    scorer,
     server,
     simulate,
     statistics,
@@ -56,6 +57,7 @@ app.add_typer(models.app, name="models")
 app.add_typer(statistics.app, name="statistics")
 app.add_typer(release.app, name="release")
 app.add_typer(attachment.app, name="attachment")
+app.add_typer(scorer.app, name="scorer")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(backup.app, name="backup")
 app.add_typer(move.app, name="move")

@@ -13,18 +13,18 @@ from layerfair.errors import ConfigurationError
 from layerfair.protocol.models import DEFAULT_MODEL
 
 
-def _create_model(name: str) -> Any:
+def create_module(option: str, name: str) -> Any:
     from torch import nn
 
     sys.path.insert(0, str(Path.cwd()))
     try:
         target = pkgutil.resolve_name(name)
     except (ImportError, AttributeError, ValueError) as error:
-        raise ConfigurationError(f"cannot import --model {name}: {error}") from error
+        raise ConfigurationError(f"cannot import {option} {name}: {error}") from error
     model = target() if callable(target) and not isinstance(target, nn.Module) else target
     if not isinstance(model, nn.Module):
         raise ConfigurationError(
-            f"--model {name} must give a torch.nn.Module, received {type(model).__name__}"
+            f"{option} {name} must give a torch.nn.Module, received {type(model).__name__}"
         )
     return model
 
@@ -52,4 +52,6 @@ def start_worker(
 
     logging.basicConfig(format="%(asctime)s %(message)s")
     logging.getLogger("layerfair.worker").setLevel(logging.INFO)
-    run_worker(kit, None if model is None else _create_model(model), model_name=model_name)
+    run_worker(
+        kit, None if model is None else create_module("--model", model), model_name=model_name
+    )

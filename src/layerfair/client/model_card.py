@@ -67,9 +67,8 @@ Origin: {report["origin"]}. Reason: {report["reason"]}. `{DECISION_NAME}` has th
 |---|---|---|---|---|---|
 {score_rows}
 
-Evaluations of these weights: {report["evaluation_count"]}, of which
-{report["failed_evaluation_count"]} failed. Other members count with their last known scores.
-`{REPORT_NAME}` has the whole report.
+Evaluations: {report["evaluation_count"]}, of which {report["failed_evaluation_count"]} failed.
+Other members count with their last known scores. `{REPORT_NAME}` has the whole report.
 
 ## Use
 

@@ -47,7 +47,7 @@ class ScorerReport:
             f"is {score}.",
         ]
         others = {
-            "the unchanged release": self.release,
+            "the unchanged release": self.release if self.release and self.release.gain else None,
             "the previous scorer": self.previous,
             "the baseline": self.baseline,
         }
