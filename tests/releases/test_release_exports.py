@@ -16,7 +16,7 @@ from support.raw_releases import ReleaseDriver, start_release_cluster
 
 import layerfair.torch
 from layerfair import Evaluation
-from layerfair.client import NoReleaseError, export_release, fetch_attachments
+from layerfair.client import ApiError, NoReleaseError, export_release, fetch_attachments
 from layerfair.cluster.local import LocalCluster
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.attachments import MAX_ATTACHMENT_BYTES
@@ -208,3 +208,19 @@ def test_each_model_has_its_own_attachments_and_releases(cluster, tmp_path):
     assert (tmp_path / "export" / "tokens.bin").read_bytes() == LARGE_CONTENT
     assert fetch_attachments(member_kit, model_name="loans").keys() == {"tokens.bin"}
     assert (fetch_attachments(member_kit), read_json(member_kit, "release", "list")) == ({}, [])
+
+
+def test_lost_attachment_blocks_no_backup_and_can_be_attached_again(cluster, tmp_path):
+    attach_file(cluster, "tokens.bin", LARGE_CONTENT)
+    (server,), kit = cluster.servers, cluster.member_kits["member-001"]
+    server.kill()
+    (path,) = server.data_directory.glob("shards-v1/sealed/value-*")
+    path.write_bytes(bytes(path.stat().st_size))
+    server.start()
+    server.wait_until_ready()
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup", "--timeout", 60)
+    with pytest.raises(ApiError, match="attach that file again"):
+        fetch_attachments(kit)
+    attach_file(cluster, "tokens.bin", LARGE_CONTENT)
+    assert fetch_attachments(kit) == {"tokens.bin": LARGE_CONTENT}
+    assert len(read_json(kit, "attachment", "list")) == 1

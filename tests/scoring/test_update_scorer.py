@@ -10,6 +10,7 @@ import torch
 from scipy.special import expit
 from sklearn.metrics import roc_auc_score
 from support.commands import run_command
+from support.gradients import capture_uploads
 from torch import nn
 
 import layerfair.torch
@@ -230,3 +231,17 @@ def test_commands_build_and_run_a_scorer_of_tables(cluster, tmp_path):
     assert scores["id"].tolist() == table["id"].tolist()
     assert scores["alert"].mean() == pytest.approx(report["alerts"]["rate"])
     assert scores["probability"].mean() == pytest.approx(VALIDATION[1].mean(), rel=0.05)
+
+
+def test_call_in_the_loops_body_changes_no_update(cluster, tmp_path, monkeypatch):
+    def refit_model(module):
+        module(torch.ones(1, 4)).sum().backward()
+        torch.optim.SGD(module.parameters(), 0.01).step()
+
+    model, uploads = create_model(TRUE_WEIGHT), capture_uploads(monkeypatch)
+    kit, path = release_model(cluster, model), tmp_path / "scorer.onnx"
+    for _ in layerfair.torch.iterate_rounds(
+        kit, model, lambda _: layerfair.Evaluation(1, 1, 9), once=True
+    ):
+        assert update_scorer(kit, model, path, TRAINING, VALIDATION, refit=refit_model).is_deployed
+    assert [any(array.any() for array in upload.values()) for upload in uploads] == [False]

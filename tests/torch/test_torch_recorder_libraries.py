@@ -1,5 +1,8 @@
 """Lightning's and transformers' trainers, recorded and in the member loop."""
 
+import re
+from pathlib import Path
+
 import pytest
 from support.gradients import BATCHES, Reference, capture_uploads, compute_loss, create_model
 from support.torch_models import adapter, create_cluster, evaluate, torch
@@ -117,3 +120,23 @@ def test_resuming_from_a_checkpoint_is_reported(tmp_path, caplog, direction, add
             assert "overwrites each published version" not in caplog.text
             train_model(1 + version * added_epoch_count, should_resume=version > 0)
     assert caplog.text.count("resume_from_checkpoint=True") == 1
+
+
+@pytest.mark.parametrize("example_index", [0, 1], ids=["lightning", "transformers"])
+def test_documented_trainer_uploads_gradients(tmp_path, monkeypatch, example_index):
+    transformers = pytest.importorskip("transformers")
+    page = Path(__file__).parents[2] / "docs" / "trainers.md"
+    code = re.findall(r"```python\n(.*?)```", page.read_text(), re.DOTALL)[example_index]
+    model = create_text_task(tmp_path)[0] if example_index else Classifier()
+    rows = [{"input_ids": row, "labels": row[0] % 2} for row in torch.randint(20, (16, 6))]
+    namespace = {"model": model, "round_count": 2, "collator": transformers.default_data_collator}
+    namespace |= {"training_set": rows[:8], "validation_set": rows[8:]}
+    namespace |= dict.fromkeys(
+        ("training_loader", "validation_loader"), Classifier().train_dataloader()
+    )
+    uploads = capture_uploads(monkeypatch)
+    monkeypatch.chdir(tmp_path)
+    with create_cluster(tmp_path, model) as cluster:
+        exec(code, namespace | {"kit": cluster.member_kits["a"]})
+    assert [upload.direction for upload in uploads] == ["gradient"] * 2
+    assert all(any(array.any() for array in upload.values()) for upload in uploads)

@@ -7,7 +7,7 @@ import time
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
 from layerfair.errors import RequestError
-from layerfair.metadata import Snapshot, Transaction
+from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.attachments import Attachment, select_digests, validate_attachment_name
 from layerfair.rounds import keys
 from layerfair.rounds.records import OpenRound, Published, find_record, get_record, get_revisions
@@ -32,6 +32,7 @@ def change_attachment(name: str, content: bytes | None) -> Action:
     """Add a revision of the file `name`. With a `content` of None, it removes the file."""
     validate_attachment_name(name)
     digest = None if content is None else hashlib.sha256(content).hexdigest()
+    content_key = keys.build_key(keys.ATTACHMENT_CONTENTS, digest or "")
 
     def plan_change(snapshot: Snapshot) -> Change | None:
         current = select_digests(revisions := list_revisions(snapshot))
@@ -45,22 +46,24 @@ def change_attachment(name: str, content: bytes | None) -> Action:
             raise RequestError(
                 "conflict", f"{name} and the attached {others[0]} are one file on Windows and macOS"
             )
-        if current.get(name) == digest:
-            return None
-        first_version = _choose_first_version(snapshot)
-        details = {"name": name, "digest": digest, "first_version": first_version}
-        revision = Attachment(
-            name=name,
-            digest=digest,
-            size_bytes=len(content or b""),
-            first_version=first_version,
-            attached_at=time.time(),
-        )
-        puts = {keys.ATTACHMENTS: encode_json([*revisions, revision])}
-        if digest and content and all(digest != item["digest"] for item in revisions):
-            puts[keys.build_key(keys.ATTACHMENT_CONTENTS, digest)] = base64.b64encode(content)
-        return Change(Transaction(get_revisions(snapshot, *_COMPARED_KEYS), puts), details)
+        puts = {}
+        if content and not snapshot.get(content_key):  # It is new, or damaged disks lost it.
+            puts[content_key] = base64.b64encode(content)
+        details: dict[str, object] = {"name": name, "digest": digest}
+        if current.get(name) != digest:
+            details["first_version"] = first_version = _choose_first_version(snapshot)
+            revision = Attachment(
+                name=name,
+                digest=digest,
+                size_bytes=len(content or b""),
+                first_version=first_version,
+                attached_at=time.time(),
+            )
+            puts[keys.ATTACHMENTS] = encode_json([*revisions, revision])
+        transaction = Transaction(get_revisions(snapshot, *_COMPARED_KEYS, content_key), puts)
+        return Change(transaction, details) if puts else None
 
-    ranges = (keys.ATTACHMENTS, keys.PUBLISHED, keys.OPEN_ROUND, *RETAINED_RANGES)
+    content_range = Range(content_key, keys_only=True)
+    ranges = (keys.ATTACHMENTS, keys.PUBLISHED, keys.OPEN_ROUND, *RETAINED_RANGES, content_range)
     action_name = "attachment.add" if digest else "attachment.remove"
     return Action(action_name, [name, digest], ranges, plan_change)

@@ -26,7 +26,12 @@ from layerfair.storage.reader import ObjectLostError, open_reader
 
 logger = logging.getLogger(__name__)
 
-_RELEASE_PREFIXES = (keys.RELEASE_RESULTS, keys.CANDIDATE_RESULTS, keys.DECISION_STATE)
+_RELEASE_PREFIXES = (
+    keys.RELEASE_RESULTS,
+    keys.CANDIDATE_RESULTS,
+    keys.DECISION_STATE,
+    keys.ATTACHMENT_CONTENTS,
+)
 _LOSS_NOTE = "; its evaluations were lost on too many servers"
 
 

@@ -30,7 +30,11 @@ async def get_attachment(request: web.Request) -> web.Response:
     digest = parse_token("digest", request.match_info["digest"])
     key = keys.build_key(keys.ATTACHMENT_CONTENTS, digest)
     if (entry := (await get_model_context(request).metadata.read(key)).get(key)) is None:
-        raise RequestError("not_found", f"no attachment has the digest {digest}")
+        raise RequestError(
+            "not_found",
+            f"no attachment has the digest {digest}; if damaged disks have lost it, the operator "
+            "must attach that file again",
+        )
     return web.Response(body=base64.b64decode(entry.value), content_type="application/octet-stream")
 
 
