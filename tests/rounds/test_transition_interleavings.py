@@ -12,6 +12,8 @@ from layerfair.archive.lookup import RoundLookup
 from layerfair.config import RoundSettings
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Range, Transaction
+from layerfair.metadata.etcd import is_small_read
+from layerfair.metadata.store import normalize_ranges
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.rounds import keys, transitions
 from layerfair.rounds.evaluations import BoundEvaluation, plan_evaluation
@@ -24,6 +26,7 @@ from layerfair.rounds.records import (
     Published,
     RoundRecord,
     Update,
+    UpdateInput,
     get_record,
     list_records,
 )
@@ -168,3 +171,21 @@ async def test_the_state_is_independent_of_the_previous_state_passed(store):
         for previous in readers.values():
             assert (await copy(previous).read_state())[0] == expected
     assert expected.published.version >= 3
+
+
+async def test_waiting_for_a_participant_reads_no_list_of_evaluations(store, monkeypatch):
+    await initialize_deployment(store)
+    updates = (UpdateInput("a", "update", 0, 1.0, 10),)
+    publication = Publication("digest", 0, updates, {}, (), 1, (), None, None, {})
+    record = RoundRecord(1, 0, 0, "projected", {}, None, (), publication)
+    published = Published(1, StoredModel(REFERENCE, "digest"), 0, participant_count=1)
+    puts = {keys.PUBLISHED: published, keys.build_key(keys.ROUNDS, 1): record}
+    puts |= {keys.OPEN_ROUND: OpenRound(2, 0), keys.build_key(keys.EVALUATIONS, 1, "b"): 0}
+    await store.commit(Transaction(puts={key: encode_json(value) for key, value in puts.items()}))
+    reader, reads, read = RoundStateReader(store), [], store.read
+    assert not (await reader.read_state())[0].have_participants_evaluated
+    monkeypatch.setattr(store, "read", lambda *ranges: reads.append(ranges) or read(*ranges))
+    assert not (await reader.read_state())[0].have_participants_evaluated
+    assert all(is_small_read(normalize_ranges(ranges)) for ranges in reads)
+    await store.commit(Transaction(puts={keys.build_key(keys.EVALUATIONS, 1, "a"): b"0"}))
+    assert (await reader.read_state())[0].have_participants_evaluated

@@ -15,7 +15,7 @@ from typing import Protocol
 from layerfair._support.quorum import get_majority_count
 from layerfair.errors import UnavailableError
 from layerfair.metadata.condition import MetadataCondition
-from layerfair.metadata.etcd import AppliedStateReader, EtcdStore, is_small_read
+from layerfair.metadata.etcd import MAX_MERGED_RANGES, AppliedStateReader, EtcdStore, is_small_read
 from layerfair.metadata.gateway import EtcdGateway, FutureRevisionError
 from layerfair.metadata.grouping import can_be_grouped
 from layerfair.metadata.hedging import HedgedRequests, discard_task
@@ -79,7 +79,8 @@ class ConfirmedStore(EtcdStore):
     async def read(self, *ranges: Range | str) -> Snapshot:
         requested = normalize_ranges(ranges)
         with self._count_if_slow():
-            if (forwarder := self._get_usable_forwarder()) and is_small_read(requested):
+            forwarder = self._get_usable_forwarder()
+            if forwarder and is_small_read(requested, MAX_MERGED_RANGES):
                 with suppress(UnavailableError):
                     return await forwarder.read(requested)
             read_local = super().read(*requested)

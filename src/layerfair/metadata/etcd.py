@@ -44,6 +44,8 @@ RETRY_DELAY_SECONDS = 0.1
 FIRST_POLL_DELAY_SECONDS = 0.002
 MAX_READ_ATTEMPTS = 3
 MAX_BATCHED_RANGES = 32
+MAX_MERGED_RANGES = 192
+"""Of a forwarded read. A full batch of those stays within `MAX_TRANSACTION_OPERATIONS`."""
 MAX_PAGE_SIZE = 4**6
 """In entries. Decoding a reply blocks the event loop, which also sends the heartbeats."""
 MIN_COMMIT_BYTES_PER_SECOND = 2**20
@@ -120,8 +122,8 @@ def _encode_transaction(transaction: Transaction) -> Json:
     return {"compare": comparisons, "success": operations}
 
 
-def is_small_read(ranges: Sequence[Range]) -> bool:
-    return len(ranges) <= MAX_BATCHED_RANGES and all(
+def is_small_read(ranges: Sequence[Range], max_count: int = MAX_BATCHED_RANGES) -> bool:
+    return len(ranges) <= max_count and all(
         item.count_only or not item.is_prefix for item in ranges
     )
 
@@ -161,6 +163,9 @@ class EtcdStore:
 
     async def read_committed_revision(self, revision: int, ranges: Sequence[Range]) -> Snapshot:
         """Read a revision that any member has returned, even if this one is still behind it."""
+        with suppress(FutureRevisionError):  # Usually no Raft entry is needed to catch up.
+            return await self._read_with_probes(list(ranges), revision)
+        await self._read_small([])
         return await self._read_with_probes(list(ranges), revision)
 
     async def commit(self, transaction: Transaction) -> int | None:
@@ -240,8 +245,7 @@ class EtcdStore:
 
     async def _read_with_probes(self, ranges: list[Range], revision: int = 0) -> Snapshot:
         # Inside a log entry, a large read would delay every later entry on this member.
-        latest_revision = (await self._read_small([])).revision
-        revision = revision or latest_revision
+        revision = revision or (await self._read_small([])).revision
         task = asyncio.create_task(
             self._fetch_at_revision(list(set(ranges)), revision, LARGE_READ_TIMEOUT_SECONDS)
         )

@@ -329,7 +329,8 @@ class _EarlierFormatTable(ScoreTable):
 
 
 def _sort_by_size(rows: Mapping[str, _Row]) -> dict[str, _Row]:
-    return dict(sorted(rows.items(), key=lambda row: (-(row[1].sample_count or 0), row[0])))
+    member_ids = sorted(sorted(rows), key=lambda key: -(rows[key].sample_count or 0))
+    return {key: rows[key] for key in member_ids}
 
 
 def build_score_table(

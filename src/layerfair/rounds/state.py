@@ -1,6 +1,7 @@
 """Read the state of the rounds from metadata."""
 
-from dataclasses import dataclass
+import asyncio
+from dataclasses import dataclass, field
 
 from layerfair.metadata import MetadataStore, Range, Snapshot
 from layerfair.rounds import keys
@@ -39,6 +40,10 @@ class RoundStateReader:
     """With the revision of the audit count, which every revocation writes."""
     _revoked_admissions: tuple[object, int, tuple[str, ...]] = (None, 0, ())
     """The number of those of revoked members, and the keys of those of re-enrolled members."""
+    _awaited_evaluation: tuple[int, str] | None = None
+    """A version, and the key of one participant's evaluation that it lacked."""
+    _scan_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Concurrent calls share the reads whose size grows with the members."""
 
     async def read_state(self, *other_ranges: Range | str) -> tuple[RoundState, Snapshot]:
         """Return the state, and the snapshot whose revisions a transition from it must compare."""
@@ -62,7 +67,7 @@ class RoundStateReader:
         have_participants_evaluated = (
             committed_version < version
             and evaluation_count >= published.participant_count
-            and await _have_participants_evaluated(metadata, version)
+            and await self._have_participants_evaluated(version)
         )
         replacement = find_record(snapshot, keys.REPLACEMENT, Replacement)
         state = RoundState(
@@ -84,31 +89,43 @@ class RoundStateReader:
 
     async def _count_revoked_updates(self, round_number: int, audit_revision: int) -> int:
         """Only a re-enrolled member can change the result while the arguments stay the same."""
-        cached_revision, revoked_ids = self._revoked_ids
-        if cached_revision != audit_revision:
-            revoked_ids = await read_revoked_ids(self.metadata)
-            self._revoked_ids = audit_revision, revoked_ids
-        cached_inputs, count, replaceable_keys = self._revoked_admissions
-        if cached_inputs != (inputs := (round_number, audit_revision)):
-            admissions = keys.build_range(keys.ADMISSIONS, round_number)
-            updates = list_records(await self.metadata.read(admissions), admissions.key, Update)
-            count = sum(update.member_id in revoked_ids for update in updates)
-            replaceable_keys = tuple(
-                keys.build_key(keys.ADMISSIONS, round_number, update.member_id)
-                for update in updates
-                if update.is_revoked and update.member_id not in revoked_ids
-            )
-            self._revoked_admissions = inputs, count, replaceable_keys
+        async with self._scan_lock:
+            if self._revoked_admissions[0] != (round_number, audit_revision):
+                await self._read_revoked_admissions(round_number, audit_revision)
+            _, count, replaceable_keys = self._revoked_admissions
         if replaceable_keys:
             snapshot = await self.metadata.read(*replaceable_keys)
             count += sum(u.is_revoked for u in list_records(snapshot, keys.ADMISSIONS, Update))
         return count
 
+    async def _read_revoked_admissions(self, round_number: int, audit_revision: int) -> None:
+        cached_revision, revoked_ids = self._revoked_ids
+        if cached_revision != audit_revision:
+            revoked_ids = await read_revoked_ids(self.metadata)
+            self._revoked_ids = audit_revision, revoked_ids
+        admissions = keys.build_range(keys.ADMISSIONS, round_number)
+        updates = list_records(await self.metadata.read(admissions), admissions.key, Update)
+        count = sum(update.member_id in revoked_ids for update in updates)
+        replaceable_keys = tuple(
+            keys.build_key(keys.ADMISSIONS, round_number, update.member_id)
+            for update in updates
+            if update.is_revoked and update.member_id not in revoked_ids
+        )
+        self._revoked_admissions = (round_number, audit_revision), count, replaceable_keys
 
-async def _have_participants_evaluated(metadata: MetadataStore, version: int) -> bool:
-    round_key = keys.build_key(keys.ROUNDS, version)
-    evaluations = keys.build_range(keys.EVALUATIONS, version, keys_only=True)
-    snapshot = await metadata.read(round_key, evaluations)
-    publication = get_record(snapshot, round_key, RoundRecord).publication
-    evaluator_ids = {keys.parse_last_part(entry.key) for entry in snapshot.list(evaluations.key)}
-    return publication is not None and publication.participant_ids <= evaluator_ids
+    async def _have_participants_evaluated(self, version: int) -> bool:
+        """One missing evaluation decides this, and the wait for it can last for minutes."""
+        awaited_version, key = self._awaited_evaluation or (None, "")
+        if awaited_version == version and (await self.metadata.read(key)).get(key) is None:
+            return False
+        round_key = keys.build_key(keys.ROUNDS, version)
+        evaluations = keys.build_range(keys.EVALUATIONS, version, keys_only=True)
+        snapshot = await self.metadata.read(round_key, evaluations)
+        if (publication := get_record(snapshot, round_key, RoundRecord).publication) is None:
+            return False
+        evaluator_ids = {keys.parse_last_part(e.key) for e in snapshot.list(evaluations.key)}
+        if missing_ids := publication.participant_ids - evaluator_ids:
+            key = keys.build_key(keys.EVALUATIONS, version, missing_ids.pop())
+            self._awaited_evaluation = version, key
+            return False
+        return True

@@ -26,6 +26,8 @@ MIN_MEMBER_COUNT = 64
 """Fewer members would wait for batches that they cannot fill."""
 _PATH = "/metadata/requests"
 _CHECK_SECONDS = 0.5
+# The failure of a connection that has served this many requests does not lengthen the backoff.
+_MIN_USEFUL_REPLY_COUNT = 50
 
 
 def create_merging_routes(node: Node) -> list[web.RouteDef]:
@@ -96,6 +98,8 @@ class _Forwarder:
             self._store.forwarder = None
         if self._table.is_up(index):
             await connection.wait_for_pending_replies()
+        if connection.reply_count >= _MIN_USEFUL_REPLY_COUNT:
+            self._backoff = Backoff()
         if connection.failure:
             raise UnavailableError(connection.failure)
 
