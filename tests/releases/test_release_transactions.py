@@ -6,6 +6,7 @@ from layerfair import Evaluation
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
+from layerfair.metadata.grouping import group_transactions
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation
 from layerfair.rounds.members import list_member_records
@@ -64,6 +65,22 @@ async def test_decision_omits_no_acknowledged_evaluation(store):
     assert await store.commit(await plan_change(store, "close"))
     with pytest.raises(RequestError, match="has been closed"):
         await send_evaluation(store, "b")
+
+
+async def test_evaluations_of_a_candidate_share_raft_entries(store, monkeypatch):
+    async def record_transaction(transaction):
+        transactions.append(transaction)
+        return 1
+
+    member_ids, transactions = [f"member-{index:03}" for index in range(200)], []
+    for member_id in member_ids:
+        await store.commit(Transaction(puts=list_member_records(Member(member_id, member_id, 0))))
+    await store.commit(await plan_change(store, "open"))
+    monkeypatch.setattr(store, "commit", record_transaction)
+    for member_id in member_ids:
+        await send_evaluation(store, member_id)
+    assert len(transactions) == len(member_ids)
+    assert len(group_transactions(transactions)) <= len(member_ids) / 8
 
 
 async def test_no_release_gets_a_number_that_a_restore_would_reuse(store):

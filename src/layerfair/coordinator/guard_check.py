@@ -16,8 +16,9 @@ from layerfair.rounds.schedule import RoundState
 
 # Without a failed evaluation, members can probably still train, and get this long to do so.
 _OVERDUE_SECONDS = 10.0
-# A check reads every evaluation of the version.
-_CHECK_INTERVAL_SECONDS = 1.0
+# A check reads every member, and every evaluation of the version.
+_MIN_INTERVAL_SECONDS = 1.0
+_ENTRIES_PER_SECOND = 500
 
 
 @dataclass
@@ -50,7 +51,8 @@ class GuardCheck:
             )
         else:
             self._checked_inputs = inputs
-        self._next_check_at = time.monotonic() + _CHECK_INTERVAL_SECONDS
+        interval = max(_MIN_INTERVAL_SECONDS, len(details.list("")) / _ENTRIES_PER_SECOND)
+        self._next_check_at = time.monotonic() + interval
 
     async def _would_restore(self, state: RoundState, details: Snapshot, is_overdue: bool) -> bool:
         record = transitions.freeze_inputs(state, details, time.time())

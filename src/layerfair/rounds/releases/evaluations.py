@@ -1,5 +1,7 @@
 """Announce the open candidate to a member, and record its evaluations of it and of the release."""
 
+import zlib
+
 from layerfair._support.serialization import encode_json
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.metadata import MetadataStore, Snapshot, Transaction
@@ -23,6 +25,9 @@ from layerfair.rounds.releases.records import (
     Releases,
     get_releases,
 )
+
+FENCE_KEYS = tuple(f"{keys.CANDIDATE_EVALUATED}/{index}" for index in range(256))
+"""Each evaluation rewrites one. Transactions that write the same key cannot share a Raft entry."""
 
 
 def _get_pair_key(member_id: str | None) -> str:
@@ -101,7 +106,7 @@ async def record_pair(
             expected = f"an evaluation of release {release.number}" if release else "null"
             raise InvalidUpdateError(f"for candidate {number}, release must be {expected}")
         puts[pair_key] = encode_json(pair)
-        puts[keys.CANDIDATE_EVALUATED] = encode_json(number)
+        puts[FENCE_KEYS[zlib.crc32(member_id.encode()) % len(FENCE_KEYS)]] = encode_json(number)
         transaction = Transaction(get_revisions(snapshot, keys.RELEASES, pair_key), puts)
         if snapshot.get(pair_key) or await metadata.commit(transaction):
             return

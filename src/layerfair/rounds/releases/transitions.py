@@ -49,6 +49,7 @@ from layerfair.rounds.records import (
     get_revisions,
     list_records,
 )
+from layerfair.rounds.releases.evaluations import FENCE_KEYS
 from layerfair.rounds.releases.records import (
     Candidate,
     CandidateResults,
@@ -65,7 +66,7 @@ CHANGE_RANGES: tuple[Range | str, ...] = (
     keys.RELEASES,
     keys.PUBLISHED,
     keys.DECISION_STATE,
-    keys.CANDIDATE_EVALUATED,
+    keys.build_range(keys.CANDIDATE_EVALUATED),
     *keys.SETTINGS_KEYS,
     keys.build_range(keys.CANDIDATE_EVALUATIONS),
     keys.build_range(keys.MEMBERS),
@@ -250,8 +251,8 @@ class ReleaseChange:
         }
         if not self._has_closed_candidate:
             return Transaction(get_revisions(self.snapshot, keys.RELEASES), puts)
-        # Every evaluation writes this key, so the report lacks none that was acknowledged.
-        revisions = get_revisions(self.snapshot, keys.RELEASES, keys.CANDIDATE_EVALUATED)
+        # Every evaluation writes one of these, so the report lacks none that was acknowledged.
+        revisions = get_revisions(self.snapshot, keys.RELEASES, *FENCE_KEYS)
         return Transaction(revisions, puts, delete_prefixes=[keys.CANDIDATE_EVALUATIONS])
 
 

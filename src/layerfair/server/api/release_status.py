@@ -18,21 +18,17 @@ from layerfair.rounds.schedule import RoundState
 from layerfair.server.api.score_metrics import create_name_gauge
 from layerfair.server.model_context import ModelContext
 
-RELEASE_STATUS_KEYS = (
-    keys.RELEASES,
-    keys.CANDIDATE_EVALUATED,
-    keys.PUBLISHED,
-    *keys.SETTINGS_KEYS,
-)
+RELEASE_STATUS_KEYS = (keys.RELEASES, keys.PUBLISHED, *keys.SETTINGS_KEYS)
 """Every transaction that changes a member's `ReleaseStatus` writes one of these, or adds a key to
 `list_source_ranges`."""
+_PAIRS = keys.build_range(keys.CANDIDATE_EVALUATIONS, count_only=True)
 
 
 def list_source_ranges(state: RoundState) -> tuple[Range, ...]:
-    """Return the evaluations that the current release's report gains, if it is of a version."""
+    """Return the candidate's evaluations, and those that the report of a released version gains."""
     if (release := state.releases.current) is None or release.candidate_number is not None:
-        return ()
-    return (keys.build_range(keys.EVALUATIONS, release.version, count_only=True),)
+        return (_PAIRS,)
+    return _PAIRS, keys.build_range(keys.EVALUATIONS, release.version, count_only=True)
 
 
 def _get_own_key(member_id: str | None) -> str:
@@ -40,8 +36,7 @@ def _get_own_key(member_id: str | None) -> str:
 
 
 def list_release_ranges(member_id: str | None) -> list[Range | str]:
-    pairs = keys.build_range(keys.CANDIDATE_EVALUATIONS, count_only=True)
-    return [*list_notice_keys(member_id), _get_own_key(member_id), pairs]
+    return [*list_notice_keys(member_id), _get_own_key(member_id), _PAIRS]
 
 
 def _describe_candidate(candidate: Candidate, reader: Reader) -> CandidateStatus:
