@@ -16,7 +16,7 @@ from round_support.records import Record, Run, append_record
 _TIMEOUT_SECONDS = 10
 
 
-def read_etcd_counts(server: LocalServer) -> tuple[int, int]:
+def _read_etcd_counts(server: LocalServer) -> tuple[int, int]:
     """Return the number of requests that the member has received, and its Raft index."""
     address = server.config.address
     context = create_peer_client_context(server.config)
@@ -35,7 +35,7 @@ def read_etcd_counts(server: LocalServer) -> tuple[int, int]:
     return sum_samples(names[0]), sum_samples(names[1])
 
 
-def iterate_connections(servers: Sequence[LocalServer]) -> Iterator[tuple[int, int]]:
+def _iterate_connections(servers: Sequence[LocalServer]) -> Iterator[tuple[int, int]]:
     """Yield the local and remote port of each open connection that carries metadata requests."""
     addresses = [server.config.address for server in servers]
     ports = {p for a in addresses for p in (a.etcd_client_port, a.supervisor_port, a.control_port)}
@@ -46,9 +46,9 @@ def iterate_connections(servers: Sequence[LocalServer]) -> Iterator[tuple[int, i
 
 def record_counts(servers: Sequence[LocalServer], output_path: Path, round_number: int) -> None:
     """Call this after each round, and with 0 before the first. Needs every etcd member."""
-    connections = list(iterate_connections(servers))
+    connections = list(_iterate_connections(servers))
     with suppress(OSError):
-        request_counts, raft_indexes = zip(*map(read_etcd_counts, servers), strict=True)
+        request_counts, raft_indexes = zip(*map(_read_etcd_counts, servers), strict=True)
         append_record(
             output_path,
             "counts",
