@@ -19,7 +19,7 @@ if "resource_tracker" not in " ".join(sys.orig_argv):
     def count_calls(method):
         async def call_method(*arguments):
             if label.get():
-                with open(os.environ["LAYERFAIR_TEST_OPERATIONS"], "a") as file:  # noqa: ASYNC230
+                with open(os.environ["LAYERFAIR_TEST_OPERATIONS"], "a") as file:
                     file.write(f"{label.get()}\n")
             return await method(*arguments)
 
