@@ -1,6 +1,6 @@
 """Read the state of the rounds from metadata."""
 
-import asyncio
+from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
 
 from layerfair.metadata import MetadataStore, Range, Snapshot
@@ -35,6 +35,8 @@ class RoundStateReader:
     """Needs one read less if at most one round has closed or been published since its last call."""
 
     metadata: MetadataStore
+    scan_lock: AbstractAsyncContextManager[None] = field(default_factory=nullcontext)
+    """With a lock, concurrent calls share the reads whose size grows with the members."""
     _prefetched: tuple[Range, ...] = ()
     _revoked_ids: tuple[int, frozenset[str]] = (0, frozenset())
     """With the revision of the audit count, which every revocation writes."""
@@ -42,8 +44,6 @@ class RoundStateReader:
     """The number of those of revoked members, and the keys of those of re-enrolled members."""
     _awaited_evaluation: tuple[int, str] | None = None
     """A version, and the key of one participant's evaluation that it lacked."""
-    _scan_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-    """Concurrent calls share the reads whose size grows with the members."""
 
     async def read_state(self, *other_ranges: Range | str) -> tuple[RoundState, Snapshot]:
         """Return the state, and the snapshot whose revisions a transition from it must compare."""
@@ -89,10 +89,11 @@ class RoundStateReader:
 
     async def _count_revoked_updates(self, round_number: int, audit_revision: int) -> int:
         """Only a re-enrolled member can change the result while the arguments stay the same."""
-        async with self._scan_lock:
-            if self._revoked_admissions[0] != (round_number, audit_revision):
+        async with self.scan_lock:
+            inputs, count, replaceable_keys = self._revoked_admissions
+            if inputs != (round_number, audit_revision):
                 await self._read_revoked_admissions(round_number, audit_revision)
-            _, count, replaceable_keys = self._revoked_admissions
+                _, count, replaceable_keys = self._revoked_admissions
         if replaceable_keys:
             snapshot = await self.metadata.read(*replaceable_keys)
             count += sum(u.is_revoked for u in list_records(snapshot, keys.ADMISSIONS, Update))

@@ -62,7 +62,7 @@ class StatusReader:
     """The counts of these ranges are cached like revisions."""
 
     def __post_init__(self) -> None:
-        self._rounds = RoundStateReader(self.context.metadata)
+        self._rounds = RoundStateReader(self.context.metadata, asyncio.Lock())
 
     async def read_status(self, caller: Caller) -> Status:
         self._request_times.pop(caller.credential_key, None)
