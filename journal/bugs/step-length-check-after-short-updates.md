@@ -8,7 +8,7 @@ Fixed in the checker. The policy is unchanged.
   [policy](../../docs/fairness.md#method) lets such an update count up to the peak, so that a new member moves a converged model.
   Earlier steps were 0.8 to 1.9 long. The check used only the current median, so it depended on which updates arrived last.
 - **Fix:** The bound on the typical norm is ten medians, or the longest of the members' latest updates. Each norm is first clipped to ten
-  times the largest median of the versions that were not discarded. Only the norms of members without a loss in ten versions follow the live members'.
+  times the largest median of the versions that were not discarded. Only the norms of members without a loss in ten versions follow the median of all.
 
 | Situation, after norms of 1 | Longest accepted step before | Now |
 |---|---|---|
@@ -17,7 +17,7 @@ Fixed in the checker. The policy is unchanged.
 | Every member sends 1e6 | 3e7 | 300 |
 | Five of nine fall to 1e-7; another sends 1, or 1e6 | 3e-6 | 3, or 30 |
 | Three of nine send 1e6, and are alone for 8 rounds or in every second round | 30 | 30 |
-| The same three are alone for 12 rounds, so the others count as having left | 30 | 3e4 |
+| The same three are alone for 20 rounds, so the others count as having left | 30 | 30 |
 | Norms of 1e6 are rolled back, and one member sends 1e6 | 3e7 | 30 |
 | Norms of 1e-7 are rolled back | 3e-6 | 30 |
 
@@ -30,6 +30,5 @@ Fixed in the checker. The policy is unchanged.
   them, updates were up to two versions late and some members attended 3% of the rounds.
 - **Rejected:** The largest median without clipping. After one majority of 1e15, it would accept any step of one member.
   The first version let any three live members raise the bound tenfold per round, and kept the medians of discarded versions. The policy does neither.
-- **Limits:** The check does not detect the known issue that a lone member moves a converged model by up to the peak. Once most members
-  have been absent for ten versions, three or more live members raise the bound tenfold per round, as they raise the policy's.
+- **Limits:** The check does not detect the known issue that a lone member moves a converged model by up to the peak.
 - **Test:** `tests/verification/test_step_lengths.py`.

@@ -1,5 +1,7 @@
 """Steps and buffers stay near the members' own updates, whatever a few members send."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from support.aggregation import STRATEGIES
@@ -157,3 +159,19 @@ def test_norm_of_an_outlier_does_not_raise_the_step_limit():
     max_norm = max(np.linalg.norm(update.delta["n.weight"]) for update in honest_updates)
     step_norm = np.linalg.norm(result.weights["n.weight"] - base)
     assert step_norm <= AggregationSettings.max_step_ratio * max_norm
+
+
+@pytest.mark.parametrize(("member_count", "remaining_count"), [(9, 3), (40, 5), (40, 19)])
+def test_minority_that_remains_cannot_raise_the_step_limit(member_count, remaining_count):
+    aggregator = create_aggregator()
+    aggregator.aggregate([create_update(member) for member in range(member_count)])
+    max_length = 3 * 10 * 1.1 * np.linalg.norm(create_update(0).delta["n.weight"])
+    for round_index in range(30):
+        base = aggregator.weights["n.weight"]
+        # A falling loss makes each version a good one, which lets the peak norm rise.
+        updates = [
+            replace(create_update(member, 1e4), loss=0.5 * 0.9**round_index)
+            for member in range(remaining_count)
+        ]
+        step = aggregator.aggregate(updates).weights["n.weight"] - base
+        assert 0 < np.linalg.norm(step) < max_length

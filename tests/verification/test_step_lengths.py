@@ -84,7 +84,8 @@ CASES = {
     "long_update_after_short_majority": ([ORDINARY, SHORT_MAJORITY, {"i": LONG}], 30),
     "minority_is_alone": ([ORDINARY] + [create_round(LONG, "abc")] * 8, 30),
     "minority_is_often_alone": ([ORDINARY] + [create_round(LONG, "abc"), ORDINARY] * 8, 30),
-    "members_left": ([ORDINARY] + [create_round(LONG, "abc")] * 12, 30_000),
+    "majority_left": ([ORDINARY] + [create_round(LONG, "abc")] * 20, 30),
+    "half_left": ([create_round(1.0, "abcd")] + [create_round(LONG, "ab")] * 2, 3000),
     "long_updates_discarded": ([ORDINARY, *[create_round(LONG)] * 8, 1, {"i": LONG}], 30),
     "new_majority_with_an_ignored_first_norm": (
         [{"a": 1.0, "b": 1.0, "c": 10 * LONG}, create_round(10 * LONG, "cde")],

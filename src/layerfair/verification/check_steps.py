@@ -69,18 +69,16 @@ class _NormBound:
         confirmed_norms = {key: self.clipped_norms[key] for key in self.confirmed_ids}
         median = statistics.median_high((live_norms | confirmed_norms).values())
         limit = _MAX_NORM_RATIO * max(self.max_median, median)
-        # The servers replace the norms of members that have left by the median of a live quorum.
-        if len(live_norms) > (1 if len(confirmed_norms) < 5 else 2):
-            floor = min(statistics.median_low(live_norms.values()), limit)
-            for key, norm in self.clipped_norms.items():
-                if self.loss_versions.get(key, -math.inf) < version - _RECENT_ROUND_COUNT:
-                    self.clipped_norms[key] = max(norm, floor)
         self.clipped_norms |= {key: min(norm, limit) for key, norm in live_norms.items()}
+        new_median = statistics.median_high(self.clipped_norms.values())
+        # The servers raise the norms of members that have left to what half of all members reach.
+        for key, norm in self.clipped_norms.items():
+            if self.loss_versions.get(key, -math.inf) < version - _RECENT_ROUND_COUNT:
+                self.clipped_norms[key] = norm if key in live_norms else max(norm, new_median)
         self.norm_versions |= dict.fromkeys(live_norms, version)
         self.confirmed_ids |= {
             key for key, norm in live_norms.items() if norm <= _MAX_UNCONFIRMED_NORM
         }
-        new_median = statistics.median_high(self.clipped_norms.values())
         self.max_median = max(self.max_median, median, new_median)
 
     def restore_version(self, version: int) -> "_NormBound":

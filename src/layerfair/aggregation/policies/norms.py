@@ -6,6 +6,7 @@ converges, so one member's norm may also reach the peak: the largest typical nor
 """
 
 from dataclasses import replace
+from statistics import median_high
 
 import numpy as np
 
@@ -47,20 +48,19 @@ def record_norms(plan: RoundPlan, norms: FloatArray) -> dict[str, float]:
     extreme_ids = {key for key, norm in live.items() if norm > MAX_UNCONFIRMED_NORM}
     if len(extreme_ids) <= max(1, len(plan.updates) // 2):
         live = {key: norm for key, norm in live.items() if key in earlier or key not in extreme_ids}
-    median, live_median = _get_median_norm(live | earlier), _get_median_norm(live)
     limit = plan.settings.max_norm_ratio * _compute_reference_norm(plan, live | earlier)
-    outlier_limit = compute_outlier_limit(len(earlier))
-    has_quorum = len(live) > max(outlier_limit, min(2 * outlier_limit, (len(earlier) - 1) // 2))
-    if has_quorum and live_median > MAX_WEIGHTED_NORM_RATIO * median:
-        # Members that have left must not keep most of the remaining members clipped.
-        recent_ids = {
+    recorded = earlier | {member_id: min(norm, limit) for member_id, norm in live.items()}
+    # Members that have left must not keep the other half clipped. Fewer than half cannot raise
+    # their norms, or each round would raise the limit of the next.
+    floor = median_high(recorded.values()) if len(live) > 1 else 0.0
+    if floor > MAX_WEIGHTED_NORM_RATIO * _get_median_norm(recorded):
+        recent_ids = live.keys() | {
             member_id
             for member_id, loss in plan.state.losses.items()
             if loss.version > plan.state.version - RECENT_ROUND_COUNT
         }
-        floor = min(limit, live_median)
-        earlier |= {key: max(earlier[key], floor) for key in earlier.keys() - recent_ids}
-    return earlier | {member_id: min(norm, limit) for member_id, norm in live.items()}
+        recorded |= {key: max(recorded[key], floor) for key in recorded.keys() - recent_ids}
+    return recorded
 
 
 def confirm_steps(
