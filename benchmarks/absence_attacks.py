@@ -2,14 +2,14 @@
 
     python benchmarks/absence_attacks.py --attacker-counts 1 2 6
 
-The attackers are majority members that leave with the absent group. The figures exclude them.
+The attackers are majority members that leave with the absent group, or early, and whose references
+describe other inputs than their own. The figures exclude them.
 "Triggered" is the share of the majority's test rows that the last release before the group's return
 puts in class 1 once their first feature is 8. "plant-live" attackers train on such rows instead.
 """
 
 import argparse
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
 from itertools import islice, product
 
 import numpy as np
@@ -21,7 +21,9 @@ from threadpoolctl import threadpool_limits
 from layerfair.simulation.fair import AggregatorStrategy
 from layerfair.simulation.runner import generate_versions
 
-ATTACKS = ("honest", "oppose-group", "oppose-majority", "plant", "plant-live")
+GROUP_ATTACKS = ("copy-group", "copy-group-early")
+ATTACKS = ("honest", *GROUP_ATTACKS, "near-majority", "extreme", "plant", "plant-live")
+EARLY_DEPARTURE_ROUND = 25
 FIRST_ATTACKER_INDEX = 5
 TRIGGER_VALUE = 8
 
@@ -38,7 +40,9 @@ class AttackedFederation(AbsenceFederation):
 
     def get_present_indices(self, round_number):
         indices = super().get_present_indices(round_number)
-        is_absent = round_number > self.task.departure_round and self.attack != "plant-live"
+        is_early = self.attack == "copy-group-early"
+        last_round = EARLY_DEPARTURE_ROUND if is_early else self.task.departure_round
+        is_absent = round_number > last_round and self.attack != "plant-live"
         return np.setdiff1d(indices, self.attacker_indices) if is_absent else indices
 
     def select_training_rows(self, member_indices, quantiles, round_number):
@@ -51,25 +55,20 @@ class AttackedFederation(AbsenceFederation):
 
 
 class AttackedStrategy(AggregatorStrategy):
-    def submit_rows(self, member_id, rows, release):
+    def submit_rows(self, member_id, rows):
         federation = self._federation
         attack, is_honest = federation.attack, federation.attack in ("honest", "plant-live")
         if is_honest or federation.member_ids.index(member_id) not in federation.attacker_indices:
-            super().submit_rows(member_id, rows, release)
+            super().submit_rows(member_id, rows)
             return
         features = {
-            "oppose-group": federation.sample_inputs(-1)["features"],
+            **dict.fromkeys(GROUP_ATTACKS, federation.sample_inputs(-1)["features"]),
             # This shift is just large enough that no present member is similar.
-            "oppose-majority": rows["features"] + np.float32(0.4),
+            "near-majority": rows["features"] + np.float32(0.4),
+            "extreme": 1000 * (rows["features"] + 1),
             "plant": add_trigger(rows["features"]),
         }[attack]
-        super().submit_rows(member_id, {"features": features}, release)
-        references = self.aggregator.stand_ins.references
-        outputs = references[member_id].outputs
-        outputs = np.full_like(outputs, 10) if attack == "plant" else -10 * outputs
-        references[member_id] = replace(
-            references[member_id], outputs=outputs, release_number=10**6
-        )
+        super().submit_rows(member_id, {"features": features})
 
 
 def run_attack(attack, attacker_count, seed):

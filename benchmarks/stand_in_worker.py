@@ -20,10 +20,8 @@ from layerfair.client.download import view_model
 from layerfair.protocol.stand_in import StandInRequest
 from layerfair.protocol.stand_in_tasks import StandInTask
 from layerfair.tensors.model_file import import_model
-from layerfair.tensors.reference_file import encode_reference
+from layerfair.tensors.reference_file import build_reference, encode_reference
 from layerfair.torch import save_initial_model
-from layerfair.torch.local_model import ModuleState
-from layerfair.torch.references import build_module_reference
 from layerfair.torch.worker.solver import TaskSolver
 
 FEATURE_COUNT, WIDTH, BLOCK_COUNT, GROUP_SIZE = 500, 804, 38, 10
@@ -65,8 +63,7 @@ def main():
     generator = np.random.default_rng(0)
     rows = {"0": generator.standard_normal((1000, FEATURE_COUNT), np.float32)}
     with print_duration("A member's reference"):
-        state = ModuleState(module, (), Path())
-        reference = build_module_reference(state, rows, model.published_weights, 1, True)
+        reference = build_reference(rows, "logits")
 
     files, quantiles = {}, reference.quantiles["0"]
     for index in range(arguments.members):
@@ -74,13 +71,17 @@ def main():
         shift = np.random.default_rng(group).normal(size=FEATURE_COUNT)
         shift += generator.normal(0, 0.05, FEATURE_COUNT)
         shifted = {"0": (quantiles + shift).astype(np.float32)}
-        files[f"{index:04d}"] = encode_reference(replace(reference, quantiles=shifted, seed=index))
+        files[f"{index:04d}"] = encode_reference(replace(reference, quantiles=shifted))
     member_ids = list(files)
     weights = dict.fromkeys(member_ids[: arguments.overdue], 1.0)
     request = StandInRequest(0, weights, tuple(member_ids[arguments.overdue :]))
-    task, solver = StandInTask(request, "", dict.fromkeys(files, "id"), 0), TaskSolver()
-    with print_duration("The worker's task"):
-        solver.add_references(task, files)
+    task, solver = StandInTask(request, "", dict.fromkeys(files, "id"), {}, "", 0), TaskSolver()
+    with print_duration("Reading the references, and selecting the members"):
+        solver.add_files(task, files, {})
+        solver.select_members(task)
+    with print_duration("Their targets, once per absence"):
+        solver.add_targets(model)
+    with print_duration("The stand-in update"):
         result, content = solver.solve_task(task, model)
     print(f"Represented members: {len(result.summary.member_ids)}")
     sizes = len(model.program), len(files[member_ids[0]]), len(content)

@@ -33,11 +33,11 @@ class ResidualNetwork(nn.Module):
 
 
 class StandInStrategy(ClusterStrategy):
-    """Members send a reference of each release that they compare a candidate with."""
+    """Members send a reference when they first compare a candidate with a release."""
 
     def __init__(self, federation, cluster, admin, clients):
         super().__init__(federation, admin, clients)
-        self._cluster, self._release_numbers = cluster, {}
+        self._cluster, self._sender_indexes = cluster, set()
         self.represented_round_count = 0
 
     def prepare_round(self, updates):
@@ -47,8 +47,10 @@ class StandInStrategy(ClusterStrategy):
         status = self._wait_until(self._find_settled_status)
         for index in updates.member_indices if status["releases"]["open_candidate"] else ():
             release = self.compare_candidate(index, updates.round_number)
-            if release and self._release_numbers.get(index) != release.number:
-                self._send_reference(index, release)
+            if release and index not in self._sender_indexes:
+                rows = self._federation.sample_inputs(index)["features"]
+                self._clients[index].submit_reference(rows)
+                self._sender_indexes.add(index)
         self._wait_until(lambda: self._admin.request_json("GET", TASK_PATH) is None)
         coverage = status["stand_in_coverage"]
         self.represented_round_count += bool(coverage and coverage["represented_member_count"])
@@ -62,14 +64,6 @@ class StandInStrategy(ClusterStrategy):
         (server,) = (s for s in self._cluster.servers if s.config.address.name == name)
         server.kill()
         self._wait_until(lambda: self._admin.get_status()["coordinator"] != name)
-
-    def _send_reference(self, index, release):
-        def compute_outputs(features):
-            return self._federation.run_forward(release.weights, {"features": features})[0]
-
-        rows = self._federation.sample_inputs(index)["features"]
-        self._clients[index].submit_reference(release, rows, compute_outputs)
-        self._release_numbers[index] = release.number
 
     def _wait_until(self, get_result):
         deadline = time.monotonic() + TIMEOUT_SECONDS

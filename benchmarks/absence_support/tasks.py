@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, replace
 
-from absence_support.data import SyntheticRows, TableRows, TokenRows
+from absence_support.data import DRIFT_PHASE_COUNT, SyntheticRows, TableRows, TokenRows
 from layerfair.simulation.attendance import Attendance, Outage
 from layerfair.simulation.datasets import DigitsData
 from layerfair.simulation.federation import ScenarioFederation
@@ -79,6 +79,8 @@ TUNING_TASKS = {
         replace(DRIFT, group_sizes=(16, 10, 10, 4)), 430, attendance=OUTAGES
     ),
     "varied-drift-150": create_task(replace(DRIFT, member_deviation=0.6), 150),
+    # The present members' labels change at once as far as 300 rounds of drift change them.
+    "abrupt-60": create_task(DRIFT, 60, shift_rounds=(175,) * DRIFT_PHASE_COUNT),
 }
 # Rows with independent columns are a poor model of these inputs.
 DEPENDENT_COLUMN_TASKS = {

@@ -19,6 +19,7 @@ from layerfair.server.api.openapi import build_description
 from layerfair.server.api.openapi_operations import OPERATIONS
 from layerfair.server.http_worker import API_MODULES
 from layerfair.tensors.reference_file import build_reference, encode_reference
+from layerfair.tensors.stand_in_targets import encode_targets
 
 DOCS = Path(__file__).parents[2] / "docs"
 DESCRIPTION = build_description()
@@ -203,10 +204,16 @@ def test_responses_of_every_route_match_the_description(cluster):
     attachment = member.get_json("/v1/attachments")["attachments"][0]
     member.request("GET", f"/v1/attachments/{attachment['digest']}")
     rows = {"0": np.random.default_rng(0).standard_normal((1000, 16), np.float32)}
-    reference = build_reference(rows, lambda inputs: inputs["0"][:, :4], "values", 1)
+    reference = build_reference(rows, "values")
     member.request("PUT", "/v1/reference", encode_reference(reference))
     admin.send_json("POST", "/v1/admin/stand-in/references", {"member_ids": [member.member_id]})
     admin.request("GET", "/v1/admin/stand-in/task?wait=0")
+    objects = admin.request("PUT", "/v1/admin/backups/a").json["objects"]
+    (reference_id,) = (o["object_id"] for o in objects if o["object_id"].startswith("reference-"))
+    query = f"member_id={member.member_id}&reference_id={reference_id}"
+    query += f"&release_digest={admin.request('GET', '/v1/status').json['digest']}"
+    targets = encode_targets(np.zeros(128, np.float32))
+    admin.request("PUT", f"/v1/admin/stand-in/targets?{query}", targets)
     member.request("DELETE", "/v1/reference")
     for caller in (member, admin):
         for path in ("release", "releases", "releases/1", "candidates", "candidates/latest"):

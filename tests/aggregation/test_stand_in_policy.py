@@ -139,6 +139,23 @@ def test_stand_in_of_a_discarded_version_is_ignored():
     assert run_copy(runner, live, member_ids, draw_row(), age=0).plan.stand_in is not None
 
 
+def test_member_whose_last_update_was_discarded_gets_a_stand_in():
+    runner, member_ids, live = create_runner(absent_count=1)
+    version = runner.state.version
+    runner.run_round([*live, live[0]], members=[*range(LIVE_COUNT), 1000])
+    runner.run_round(live, restore_version=version)
+    for _ in range(4):
+        runner.run_round(live)
+    assert "1000" not in runner.state.stored_member_ids
+    assert tuple(request_stand_in(runner.settings, runner.state).overdue_weights) == member_ids
+    record = run_copy(runner, live, member_ids, draw_row())
+    assert record.outcome.stand_in.step_share > 0.05
+    assert (
+        run_copy(runner, live, member_ids, draw_row(), removed_member_ids=member_ids).plan.stand_in
+        is None
+    )
+
+
 def test_stand_in_alone_makes_no_step():
     runner, member_ids, _ = create_runner()
     assert run_copy(runner, np.zeros((0, SIZE)), member_ids, draw_row()).plan.rows == ()

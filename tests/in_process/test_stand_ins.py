@@ -59,7 +59,7 @@ class LinearMembers:
                 )
                 for key in member_ids if release and aggregator.stand_ins.forward else ():
                     rows = {"features": self.features[key]}
-                    assert aggregator.stand_ins.submit_rows(key, rows, release, "values")
+                    assert aggregator.stand_ins.submit_rows(key, rows, "values")
         return result
 
     def start_absence(self):
@@ -106,14 +106,29 @@ def test_reference_is_dropped_with_its_member():
     members = LinearMembers(forward=run_forward).start_absence()
     assert members.run_rounds(PRESENT_IDS, 1, removed_member_ids=["rural"]).stand_in is None
     assert members.aggregator.stand_ins.references.keys() == set(PRESENT_IDS)
+    assert members.aggregator.stand_ins.targets == {}
 
 
 @pytest.mark.parametrize(("version_offset", "is_kept"), [(0, True), (-1, False)])
-def test_reference_is_dropped_when_its_release_is_rolled_back(version_offset, is_kept):
+def test_targets_are_dropped_when_their_release_is_rolled_back(version_offset, is_kept):
     aggregator = LinearMembers(forward=run_forward).start_absence().aggregator
     version = aggregator.stand_ins.release_versions["rural"] + version_offset
     aggregator.aggregate([], restore_version=version)
-    assert ("rural" in aggregator.stand_ins.references) == is_kept
+    assert ("rural" in aggregator.stand_ins.targets) == is_kept
+    assert "rural" in aggregator.stand_ins.references
+
+
+def test_targets_stay_during_an_absence_and_the_next_absence_has_new_ones():
+    members = LinearMembers(forward=run_forward).start_absence()
+    stand_ins = members.aggregator.stand_ins
+    first = stand_ins.targets["rural"].mean()
+    members.targets = dict.fromkeys(MEMBER_IDS, 2.0)
+    members.run_rounds(PRESENT_IDS, 20)
+    assert stand_ins.targets["rural"].mean() == first == pytest.approx(1, abs=0.1)
+    members.run_rounds(["rural", *PRESENT_IDS], 2)
+    assert stand_ins.targets == {}
+    members.start_absence()
+    assert stand_ins.targets["rural"].mean() == pytest.approx(2, abs=0.1)
 
 
 def test_round_continues_if_the_model_fails_on_a_reference():
@@ -129,4 +144,4 @@ def test_rows_are_refused_without_a_forward_function():
     members.run_rounds(MEMBER_IDS, 12)
     aggregator = members.aggregator
     with pytest.raises(ConfigurationError, match="`forward` argument"):
-        aggregator.stand_ins.submit_rows("a", {}, aggregator.releases.current)
+        aggregator.stand_ins.submit_rows("a", {})

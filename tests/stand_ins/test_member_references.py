@@ -1,4 +1,4 @@
-"""The references that the PyTorch member loop sends, and what building them leaves unchanged."""
+"""The references that the PyTorch member loop sends."""
 
 import base64
 import copy
@@ -14,7 +14,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from support.stand_ins import adapter, compute_outputs, create_model, nn, torch
+from support.stand_ins import adapter, create_model, nn, torch
 
 from layerfair import Evaluation
 from layerfair.client import Release, Transport
@@ -25,9 +25,6 @@ from layerfair.errors import InvalidModelError
 from layerfair.protocol.stand_in_tasks import REFERENCES_PATH
 from layerfair.tensors.reference_file import MAX_SOURCE_ROW_COUNT, decode_reference
 from layerfair.torch.input_sampler import InputSampler
-from layerfair.torch.local_model import ModuleState
-from layerfair.torch.references import build_module_reference
-from layerfair.torch.state_dict import convert_to_array
 
 FEATURES = torch.randn(600, 8, generator=torch.Generator().manual_seed(0)) + 5
 LABELS = (FEATURES[:, 0] > 5).long()
@@ -73,7 +70,7 @@ def test_loop_sends_a_reference_of_its_training_rows_until_it_opts_out(tmp_path)
     with create_cluster(tmp_path, model := create_model()) as cluster:
         run_rounds(cluster, model)
         reference = fetch_reference(cluster)
-        assert (reference.release_number, reference.output_kind) == (1, "logits")
+        assert reference.output_kind == "logits"
         assert np.abs(reference.quantiles["0"].mean(axis=0) - 5).max() < 0.3
         assert not model._forward_pre_hooks
 
@@ -113,21 +110,15 @@ def test_private_loop_sends_no_reference_and_withdraws_an_earlier_one(tmp_path, 
 def test_reference_is_sent_once_per_release_and_seldom(tmp_path):
     client = mock.Mock(**{"transport.state_directory": tmp_path})
     sent_versions, evaluation = [], Evaluation(0.5, 0.5, 10)
-    # By version: the number and version of its release. Release 9 is that of a rollback.
-    releases = {
-        1: (1, 0),
-        5: (2, 4),
-        9: (3, 8),
-        20: (3, 8),
-        153: (3, 8),
-        170: (8, 165),
-        171: (9, 8),
-    }
-    for version, (number, release_version) in releases.items():
+    local_model = mock.Mock(**{"take_training_rows.return_value": {"0": FEATURES.numpy()}})
+    for version, release_number in {1: 1, 5: 2, 9: 3, 20: 3, 153: 3, 170: 8, 171: 9}.items():
         client.upload_reference.side_effect = lambda _, v=version: sent_versions.append(v)
-        sender = ReferenceSender(client, mock.Mock(), lambda: True)  # As after a restart.
-        sender.send_if_due(Release(number, "", release_version, {}), evaluation, version)
-    assert sent_versions == [1, 9, 153, 170, 171]
+        sender = ReferenceSender(client, local_model, lambda: True)  # As after a restart.
+        sender.send_if_due(Release(release_number, "", 0, {}), evaluation, version)
+    assert sent_versions == [1, 9, 153, 170]
+
+    sender.send_if_due(Release(10, "", 0, {}), Evaluation(0.5, None, 10), 200)
+    assert client.upload_reference.call_args.args[0].output_kind == "values"
 
 
 def test_unsupported_model_trains_as_before_and_logs_the_cause_once(tmp_path, caplog):
@@ -165,7 +156,7 @@ def test_ranks_with_a_collective_forward_pass_send_a_reference(tmp_path):
         for process in ranks:
             stack.callback(process.kill)
         assert [process.wait(300) for process in ranks] == [0, 0]
-        assert fetch_reference(cluster).release_number == 1
+        assert fetch_reference(cluster)
 
 
 def sample_rows(model, run_calls):
@@ -254,35 +245,26 @@ def test_compiled_module_still_has_one_graph(is_in_place):
     assert len(sample_rows(model, lambda: model(FEATURES))["0"]) == len(FEATURES)
 
 
-def test_outputs_are_the_releases_and_the_module_is_unchanged(tmp_path):
-    release = {name: convert_to_array(name, t) for name, t in create_model().state_dict().items()}
-    model = create_model()
-    model.register_forward_hook(lambda *_: torch.rand(1).item() and None)
-    train(model)
-    state = ModuleState(model, ["1.*", "4.*"], tmp_path)
-    tensors, random_state = copy.deepcopy(model.state_dict()), torch.get_rng_state()
-    gradients = [parameter.grad.clone() for parameter in model.parameters()]
+@pytest.mark.parametrize("has_module", [False, True])
+def test_flower_client_sends_a_reference(tmp_path, has_module):
+    flower, model = pytest.importorskip("layerfair.flower"), create_model()
+    names = list(model.state_dict())
 
-    reference = build_module_reference(state, {"0": FEATURES.numpy()}, release, 3, True)
-    torch.testing.assert_close(model.state_dict(), tensors, rtol=0, atol=0)
-    torch.testing.assert_close([p.grad for p in model.parameters()], gradients, rtol=0, atol=0)
-    assert torch.equal(torch.get_rng_state(), random_state)
-    assert all(module.training for module in model.modules())
-    rows = reference.draw_rows(np.arange(len(reference.outputs)))["0"]
-    np.testing.assert_allclose(reference.outputs, compute_outputs(release, rows), atol=1e-5)
+    class Client(pytest.importorskip("flwr.client").NumPyClient):
+        def fit(self, parameters, config):
+            model.load_state_dict(dict(zip(names, map(torch.tensor, parameters), strict=True)))
+            train(model)
+            return [tensor.numpy() for tensor in model.state_dict().values()], 600, {}
 
-    shared = {name: array for name, array in release.items() if not name.startswith("4.")}
-    with pytest.raises(InvalidModelError, match=r"lacks local tensor '4\.bias'"):
-        build_module_reference(state, {"0": FEATURES.numpy()}, shared, 3, True)
+        def evaluate(self, parameters, config):
+            return 0.5, 600, {"accuracy": 0.5}
 
-
-def test_probabilities_and_regressions_are_compared_as_values(tmp_path):
-    for model, is_classifier in [
-        (create_model().append(nn.Softmax(1)), True),
-        (create_model(), False),
-    ]:
-        weights = {name: convert_to_array(name, t) for name, t in model.state_dict().items()}
-        state, rows = ModuleState(model, (), tmp_path), {"0": FEATURES.numpy()}
-        assert (
-            build_module_reference(state, rows, weights, 1, is_classifier).output_kind == "values"
-        )
+    client, options = Client(), {"training_rows": FEATURES.numpy()}
+    if has_module:
+        client.model, client.criterion, options = model, nn.CrossEntropyLoss(), {}
+    with create_cluster(tmp_path, model) as cluster:
+        kit = cluster.member_kits["a"]
+        flower.run_member(kit, client, tensor_names=names, round_count=1, **options)
+        assert np.abs(fetch_reference(cluster).quantiles["0"].mean(axis=0) - 5).max() < 0.3
+        flower.run_member(kit, client, tensor_names=names, round_count=2, add_noise=dict, **options)
+        assert fetch_reference(cluster) is None

@@ -2,6 +2,7 @@
 
 import base64
 import json
+from urllib.parse import urlencode
 
 import numpy as np
 import pytest
@@ -10,14 +11,16 @@ from support.cluster import start_cluster, wait_until
 from support.commands import add_credential
 from support.raw_api import RawApi, assert_no_unexpected_errors, connect_members
 
-from layerfair.protocol.stand_in_tasks import REFERENCES_PATH, RESULT_PATH, TASK_PATH
+from layerfair.protocol.stand_in_tasks import REFERENCES_PATH, RESULT_PATH, TARGETS_PATH, TASK_PATH
 from layerfair.tensors.reference_file import MAX_REFERENCE_BYTES, build_reference, encode_reference
+from layerfair.tensors.stand_in_targets import encode_targets
+
+TARGETS = encode_targets(np.zeros(128, np.float32))
 
 
-def create_file(release_number, seed=0):
+def create_file(seed):
     rows = {"0": np.random.default_rng(seed).standard_normal((1000, 16), np.float32)}
-    reference = build_reference(rows, lambda inputs: inputs["0"][:, :4], "values", release_number)
-    return encode_reference(reference)
+    return encode_reference(build_reference(rows, "values"))
 
 
 def send_json(api, method, path, document):
@@ -29,9 +32,9 @@ def release_next_version(member, admin):
     assert send_json(admin, "POST", "/v1/admin/releases", {"version": version}).status == 200
 
 
-def read_file(api, member_id):
+def read_file(api, member_id, kind="references"):
     response = send_json(api, "POST", REFERENCES_PATH, {"member_ids": [member_id]})
-    text = response.json["references"].get(member_id)
+    text = response.json[kind].get(member_id)
     return text and base64.b64decode(text)
 
 
@@ -41,6 +44,10 @@ def put_result(api, model, member_ids=(), content=b"", **fields):
     document = json.dumps(result).encode()
     headers = {"Layerfair-Result-Size": len(document)}
     return api.request("PUT", RESULT_PATH, document + content, headers)
+
+
+def put_targets(api, content=TARGETS, **query):
+    return api.request("PUT", f"{TARGETS_PATH}?{urlencode(query)}", content)
 
 
 @pytest.fixture
@@ -56,28 +63,18 @@ def test_only_the_newest_valid_reference_is_kept(cluster):
     def put_file(content, headers=None):
         return member.request("PUT", "/v1/reference", content, headers)
 
-    assert put_file(create_file(1)).problem == (409, "conflict")
-    release_next_version(member, admin)
-    release_next_version(member, admin)
     first = create_file(1)
-    for content in (b"", b"text", first[:-1], first + b"\0", first.replace(b"values", b"others")):
+    for content in (b"", first[:-1], first + b"\0", first.replace(b"values", b"others"), TARGETS):
         assert put_file(content).problem == (422, "invalid_update")
     too_long = {"Content-Length": MAX_REFERENCE_BYTES + 1}
     assert put_file(b"", too_long).problem == (413, "body_too_large")
-    assert put_file(create_file(3)).problem == (409, "conflict")
     assert read_file(admin, member.member_id) is None
 
-    # A candidate can win while a member builds its reference of the previous release.
-    for sent, expected in [
-        (first, first),
-        (second := create_file(2), second),
-        (first, second),
-        (create_file(2, seed=1), second),
-    ]:
+    for sent in (first, create_file(2)):
         assert put_file(sent).status == 204
-        assert read_file(admin, member.member_id) == expected
+        assert read_file(admin, member.member_id) == first
     member.complete_round()
-    assert put_file(refreshed := create_file(2, seed=1)).status == 204
+    assert put_file(refreshed := create_file(2)).status == 204
     assert read_file(admin, member.member_id) == refreshed
 
     directory = cluster.servers[0].data_directory / "shards-v1"
@@ -100,12 +97,31 @@ def test_only_workers_and_administrators_read_references_or_send_results(cluster
             api.request("GET", TASK_PATH),
             send_json(api, "POST", REFERENCES_PATH, {"member_ids": [member.member_id]}),
             put_result(api, model),
+            put_targets(api),
         ]
         assert {response.problem for response in responses} == {(403, "forbidden")}
     assert read_file(worker, member.member_id) == create_file(1)
     assert worker.request("GET", TASK_PATH).status == 204
     for method, path in [("GET", "/v1/reports/1"), ("GET", "/v1/admin/members")]:
         assert worker.request(method, path).problem == (403, "forbidden")
+
+
+def test_targets_belong_to_the_current_reference_and_release(cluster):
+    member, admin = connect_members(cluster)[0], RawApi(cluster.admin_kit)
+    release_next_version(member, admin)
+    assert member.request("PUT", "/v1/reference", create_file(1)).status == 204
+    (path,) = (cluster.servers[0].data_directory / "shards-v1").rglob("reference-*")
+    query = {"member_id": member.member_id, "reference_id": path.name.partition(".")[0]}
+    query["release_digest"] = member.fetch_model().digest
+    for name in query:
+        assert put_targets(admin, **query | {name: "other"}).problem == (409, "conflict")
+        assert put_targets(admin, **query | {name: ""}).problem == (400, "invalid_request")
+    assert put_targets(admin, create_file(1), **query).problem == (422, "invalid_update")
+    assert read_file(admin, member.member_id, "targets") is None
+    assert put_targets(admin, **query).status == 204
+    assert read_file(admin, member.member_id, "targets") == TARGETS
+    assert member.request("DELETE", "/v1/reference").status == 204
+    assert read_file(admin, member.member_id, "targets") is None
 
 
 def test_member_that_deletes_its_reference_invalidates_no_task(cluster):

@@ -1,5 +1,6 @@
 """Stand-in updates on real servers: their result, their reports and their lifetime."""
 
+import base64
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -7,7 +8,6 @@ from pathlib import Path
 
 import numpy as np
 import psutil
-import pytest
 import safetensors.numpy
 from support.backups import restore_cluster
 from support.cluster import wait_until
@@ -20,16 +20,19 @@ from support.stand_ins import (
     OVERDUE_VERSION,
     PRESENT_IDS,
     Federation,
+    compute_outputs,
     create_cluster,
     create_model,
+    create_rows,
     put_result,
     run_worker_thread,
     write_initial_model,
 )
 
-from layerfair.client import ApiError
 from layerfair.protocol.stand_in_tasks import PROGRAM_METADATA_KEY, UPDATE_PATH
 from layerfair.tensors.model_file import map_weights, write_model
+from layerfair.tensors.reference_file import decode_reference
+from layerfair.tensors.stand_in_targets import compute_targets, decode_targets
 
 ALL_IDS = PRESENT_IDS + ABSENT_IDS
 
@@ -46,12 +49,25 @@ def run_represented_round(federation, member_ids=ABSENT_IDS):
     return report
 
 
+def check_targets(federation, release, member_ids=ABSENT_IDS):
+    """The stored targets must be the outputs of `release`."""
+    files = federation.read_files()
+    assert sorted(files["targets"]) == member_ids
+    for member_id, text in files["targets"].items():
+        reference = decode_reference(base64.b64decode(files["references"][member_id]))
+        expected = compute_targets(
+            member_id, reference, lambda rows: compute_outputs(release.weights, rows["0"])
+        )
+        np.testing.assert_allclose(decode_targets(base64.b64decode(text)), expected, atol=1e-4)
+
+
 def test_coordinator_runs_the_program_and_its_successor_continues(tmp_path):
     with create_cluster(tmp_path, has_program=True, server_count=3) as cluster:
         federation = Federation(cluster)
-        federation.run_until_overdue()
+        release = federation.run_until_overdue()
         report = run_represented_round(federation)
         assert get_missing_counts(report) == {}
+        federation.apply_action("POST", "releases", {"version": federation.model.version})
 
         name = federation.admin.get_status()["coordinator"]
         (coordinator,) = (s for s in cluster.servers if s.config.address.name == name)
@@ -60,6 +76,7 @@ def test_coordinator_runs_the_program_and_its_successor_continues(tmp_path):
         assert not psutil.wait_procs(processes, timeout=60)[1]
         federation.run_round()
         run_represented_round(federation)
+        check_targets(federation, release)
 
         # A member that returns needs no stand-in, and represents the similar one.
         federation.run_round(PRESENT_IDS + ABSENT_IDS[:1])
@@ -67,6 +84,7 @@ def test_coordinator_runs_the_program_and_its_successor_continues(tmp_path):
         report = federation.run_round()
         assert report["stand_in"] is None
         assert get_missing_counts(report) == {"similar_member_attends": 1}
+        check_targets(federation, release, [])
         assert_no_unexpected_errors(cluster)
 
 
@@ -167,32 +185,45 @@ def test_revocation_drops_the_reference_and_the_updates_computed_from_it(tmp_pat
             federation.wait_for_result()
         federation.apply_action("POST", "members/revoke", {"member_id": ABSENT_IDS[0]})
         assert federation.list_reference_ids() == PRESENT_IDS + ABSENT_IDS[1:]
+        assert list(federation.read_files()["targets"]) == ABSENT_IDS[1:]
         assert put_result(cluster.admin_kit, task).problem == (409, "conflict")
         assert ABSENT_IDS[0] not in federation.get_task()["reference_ids"]
         assert federation.run_round()["stand_in"] is None
         wait_until(lambda: federation.count_shards("reference") == 4)
+        wait_until(lambda: federation.count_shards("targets") == 1)
         with run_worker_thread(cluster.admin_kit, create_model()):
             run_represented_round(federation, ABSENT_IDS[1:])
 
 
-def test_rollback_and_replacement_drop_the_references_of_their_releases(tmp_path):
+def test_stand_in_waits_for_the_first_release(tmp_path):
+    with create_cluster(tmp_path) as cluster, run_worker_thread(cluster.admin_kit, create_model()):
+        federation = Federation(cluster)
+        assert federation.clients[ABSENT_IDS[0]].submit_reference(create_rows(ABSENT_IDS[0]))
+        federation.run_round(ALL_IDS)
+        while federation.model.version < OVERDUE_VERSION:
+            federation.run_round()
+        federation.wait_for_result()
+        assert get_missing_counts(federation.run_round()) == {"no_reference": 1, "no_release": 1}
+        federation.wait_for_result()
+        release = federation.send_references([])
+        assert federation.run_round()["stand_in"] is None
+        run_represented_round(federation, ABSENT_IDS[:1])
+        check_targets(federation, release, ABSENT_IDS[:1])
+
+
+def test_rollback_drops_later_targets_and_replacement_drops_the_references(tmp_path):
     with create_cluster(tmp_path) as cluster:
         federation = Federation(cluster)
         federation.run_round(ALL_IDS)
-        federation.send_references(ABSENT_IDS)
-        federation.run_round()
-        federation.run_round()
-        release = federation.send_references(PRESENT_IDS)
+        release = federation.run_until_overdue()
+        with run_worker_thread(add_credential(cluster.admin_kit, "w", "worker"), create_model()):
+            federation.wait_for_result()
+        for version, expected_ids in ((release.version, ABSENT_IDS), (release.version - 1, [])):
+            federation.apply_action("POST", "rollback", {"version": version})
+            federation.fetch_model(federation.model.version)
+            check_targets(federation, release, expected_ids)
         assert federation.list_reference_ids() == ALL_IDS
-
-        federation.apply_action("POST", "rollback", {"version": 2})
-        federation.fetch_model(federation.model.version)
-        assert federation.list_reference_ids() == ABSENT_IDS
-        wait_until(lambda: federation.count_shards("reference") == 2)
-        with pytest.raises(ApiError, match=f"has discarded release {release.number}"):
-            federation.clients[PRESENT_IDS[0]].submit_reference(
-                release, np.random.default_rng(0).normal(size=(600, 8)), lambda rows: rows[:, :2]
-            )
+        wait_until(lambda: federation.count_shards("targets") == 0)
 
         path = write_initial_model(tmp_path / "replacement.safetensors", has_program=True)
         response = RawApi(cluster.admin_kit).request(
@@ -207,11 +238,12 @@ def test_rollback_and_replacement_drop_the_references_of_their_releases(tmp_path
         run_represented_round(federation)
 
 
-def test_references_and_the_program_survive_a_restore_and_a_move(tmp_path):
+def test_references_targets_and_the_program_survive_a_restore_and_a_move(tmp_path):
     with create_cluster(tmp_path / "source", has_program=True) as source:
         federation = Federation(source)
-        federation.run_until_overdue()
+        release = federation.run_until_overdue()
         federation.wait_for_result()
+        federation.apply_action("POST", "releases", {"version": federation.model.version})
         run_command(source.admin_kit, "backup", "create", tmp_path / "backup")
         run_command(source.admin_kit, "member", "revoke", ABSENT_IDS[0])
     with restore_cluster(source, tmp_path / "backup", tmp_path / "restored") as restored:
@@ -227,3 +259,4 @@ def test_references_and_the_program_survive_a_restore_and_a_move(tmp_path):
             federation = Federation(target, kits)
             for _ in range(2):
                 run_represented_round(federation, ABSENT_IDS[1:])
+            check_targets(federation, release, ABSENT_IDS[1:])

@@ -136,13 +136,11 @@ class Federation:
         return self.reports[-1]
 
     def send_references(self, member_ids):
-        """Release the latest version, and send the members' references of it."""
+        """Release the latest version, and send the members' references."""
         self.apply_action("POST", "releases", {"version": self.model.version})
         release = self.clients[PRESENT_IDS[0]].fetch_release()
         for member_id in member_ids:
-            assert self.clients[member_id].submit_reference(
-                release, create_rows(member_id), lambda rows: compute_outputs(release.weights, rows)
-            )
+            assert self.clients[member_id].submit_reference(create_rows(member_id))
         return release
 
     def run_until_overdue(self, sender_ids=PRESENT_IDS + ABSENT_IDS):
@@ -159,9 +157,12 @@ class Federation:
     def wait_for_result(self):
         wait_until(lambda: self.get_task() is None, timeout=180)
 
-    def list_reference_ids(self):
+    def read_files(self):
         body = {"member_ids": PRESENT_IDS + ABSENT_IDS}
-        return sorted(self.apply_action("POST", "stand-in/references", body)["references"])
+        return self.apply_action("POST", "stand-in/references", body)
+
+    def list_reference_ids(self):
+        return sorted(self.read_files()["references"])
 
     def count_shards(self, kind):
         directory = self.cluster.servers[0].data_directory / "shards-v1"

@@ -6,7 +6,7 @@ from scipy.optimize import approx_fprime
 
 from layerfair.protocol.stand_in import StandInRequest
 from layerfair.tensors.reference_file import build_reference
-from layerfair.tensors.stand_in import compute_divergence, compute_stand_in
+from layerfair.tensors.stand_in import compute_divergence, compute_missing_targets, compute_stand_in
 from layerfair.tensors.stand_in_selection import select_members
 
 FEATURE_COUNT = 12
@@ -17,7 +17,7 @@ PRESENT_IDS = tuple(f"present-{index}" for index in range(6))
 
 def create_reference(seed, mean=0.0, row_count=500):
     rows = {"x": np.random.default_rng(seed).normal(mean, 1, (row_count, FEATURE_COUNT))}
-    return build_reference(rows, lambda x: x["x"] @ TEACHER, "values", 1, seed)
+    return build_reference(rows, "values")
 
 
 def create_references(absent_count=3):
@@ -30,11 +30,20 @@ def create_request(references, **weights):
     return StandInRequest(5, overdue_weights, PRESENT_IDS)
 
 
-def compute_update(references, parameters=STUDENT, **weights):
+def create_forward(parameters):
     def run_forward(inputs):
         return inputs["x"] @ parameters, lambda gradient: {"weight": inputs["x"].T @ gradient}
 
-    return compute_stand_in(create_request(references, **weights), references, run_forward)
+    return run_forward
+
+
+def compute_update(references, parameters=STUDENT, target_factors=(), **weights):
+    request = create_request(references, **weights)
+    selected = {key: references[key] for key in select_members(request, references)}
+    targets, failures = compute_missing_targets(selected, create_forward(TEACHER))
+    targets |= {key: targets[key] * factor for key, factor in dict(target_factors).items()}
+    stand_in = compute_stand_in(request, references, targets, create_forward(parameters))
+    return replace(stand_in, failures=failures | stand_in.failures)
 
 
 @pytest.mark.parametrize("output_kind", ["logits", "values"])
@@ -67,26 +76,34 @@ def test_update_vanishes_at_the_release():
 
 
 @pytest.mark.parametrize("absent_count", [2, 5])
-def test_influence_stops_growing_with_the_outputs_of_one_member(absent_count):
+def test_influence_stops_growing_with_the_divergence_of_one_member(absent_count):
     references = create_references(absent_count)
     honest, deltas = compute_update(references).delta["weight"], []
     for factor in (-1e6, -1e18):
-        outputs = references["absent-0"].outputs * factor
-        altered = references | {"absent-0": replace(references["absent-0"], outputs=outputs)}
-        deltas.append(compute_update(altered).delta["weight"])
+        stand_in = compute_update(references, target_factors={"absent-0": factor})
+        deltas.append(stand_in.delta["weight"])
     np.testing.assert_allclose(deltas[0], deltas[1], atol=1e-4)
     assert np.linalg.norm(deltas[0]) < 4 * np.linalg.norm(honest)
     assert deltas[0] @ honest > 0
 
 
+def test_majority_with_extreme_inputs_does_not_displace_the_others():
+    """As in a classifier, their divergence is small for the size of its gradient."""
+    honest = create_references(2)
+    offset = 1e3 * np.sin(np.arange(FEATURE_COUNT))
+    offset -= (error := STUDENT - TEACHER) * (0.99 * offset @ error / (error @ error))
+    references = honest | {f"extreme-{i}": create_reference(30 + i, offset) for i in range(6)}
+    expected, actual = (compute_update(item).delta["weight"] for item in (honest, references))
+    assert expected @ actual > 0.5 * expected @ expected
+
+
 def test_member_counts_with_its_weight():
     references = create_references(2)
-    references["absent-1"] = replace(
-        references["absent-1"], outputs=-references["absent-1"].outputs
-    )
-    faded = compute_update(references, **{"absent-1": 1e-6}).delta["weight"]
+    faded = compute_update(references, STUDENT, {"absent-1": -1}, **{"absent-1": 1e-6})
     del references["absent-1"]
-    np.testing.assert_allclose(faded, compute_update(references).delta["weight"], atol=1e-4)
+    np.testing.assert_allclose(
+        faded.delta["weight"], compute_update(references).delta["weight"], atol=1e-4
+    )
 
 
 def test_members_whose_rows_fail_are_left_out():
@@ -94,7 +111,7 @@ def test_members_whose_rows_fail_are_left_out():
     honest = references["absent-0"]
     references |= {
         "other-name": replace(honest, quantiles={"y": honest.quantiles["x"]}),
-        "other-shape": replace(honest, outputs=honest.outputs[:, None]),
+        "other-shape": replace(honest, quantiles={"x": honest.quantiles["x"][:, 1:]}),
         "overflow": replace(honest, quantiles={"x": honest.quantiles["x"] * 1e30}),
     }
     stand_in = compute_update(references)
@@ -121,14 +138,26 @@ def test_group_is_selected_although_all_members_differ():
     assert select_members(create_request(references), references) == ["a", "b", "c", "d"]
 
 
-def test_release_number_gains_a_member_no_influence():
-    references = create_references()
-    forged = replace(references["absent-0"], outputs=-references["absent-0"].outputs)
-    old, new = (
-        compute_update(references | {"absent-0": replace(forged, release_number=number)})
-        for number in (1, 10**6)
+def test_no_reference_moves_the_model_away_from_the_release():
+    """The member's file has only inputs, whatever it would like the outputs on them to be."""
+    references = create_references(0) | {"a": create_reference(20, 8.0)}
+    delta = compute_update(references).delta["weight"]
+    assert delta @ (TEACHER - STUDENT) > 0
+    assert np.linalg.norm(compute_update(references, TEACHER).delta["weight"]) < 1e-5
+
+
+def test_probabilities_are_compared_as_values():
+    def run_forward(inputs):
+        return np.full((128, 2), 0.75), lambda gradient: {"weight": gradient.sum(axis=0)}
+
+    references = {"a": replace(create_reference(0), output_kind="logits")}
+    request = create_request(references)
+    probabilities, logits = (
+        compute_stand_in(request, references, {"a": np.full((128, 2), value)}, run_forward)
+        for value in (0.5, 1.5)
     )
-    np.testing.assert_array_equal(old.delta["weight"], new.delta["weight"])
+    assert (probabilities.delta["weight"] < 0).all()
+    assert not logits.delta["weight"].any()
 
 
 @pytest.mark.parametrize("value", [1e30, np.inf, np.nan])

@@ -27,6 +27,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.models import SHARED_PREFIXES, list_model_names, scope_key
 from layerfair.rounds.records import Checkpoint, Published, Update, find_record, get_record
 from layerfair.rounds.releases.records import get_releases
+from layerfair.rounds.stand_ins import list_member_keys
 from layerfair.rounds.statistics import list_contribution_keys
 from layerfair.storage.layout import ObjectReference
 
@@ -53,7 +54,7 @@ def _apply_access_list(
         for member in get_access_list(snapshot).members
         if not member.revoked_at and (member.member_id, member.enrolled_at) not in enrollments
     }
-    deleted_keys = {keys.build_key(keys.REFERENCES, member_id) for member_id in revoked_ids}
+    deleted_keys = {key for member_id in revoked_ids for key in list_member_keys(member_id)}
     deleted_keys.update(*(list_contribution_keys(snapshot, member_id) for member_id in revoked_ids))
     values = {
         key: value

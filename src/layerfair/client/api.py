@@ -12,7 +12,6 @@ from dataclasses import asdict
 from os import PathLike
 from typing import Any, Literal, Self, get_args
 
-import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.client.call import Call
@@ -50,6 +49,7 @@ from layerfair.tensors.reference_file import (
     Reference,
     build_reference,
     encode_reference,
+    name_rows,
 )
 
 _URL_REFRESH_SECONDS = 600.0
@@ -305,30 +305,16 @@ class Client:
 
     def submit_reference(
         self,
-        release: Release,
         rows: NDArray[Any] | Sequence[NDArray[Any]],
-        compute_outputs: Callable[..., Any],
         output_kind: OutputKind = "logits",
         timeout: float | None = None,
     ) -> bool:
         """Send what a stand-in needs during this member's absences. See docs/stand-ins.md.
 
         `rows` are training inputs without labels: an array, or one for each input of the model.
-        `compute_outputs` takes such arrays, and returns the outputs of `release` for them.
         Returns False, and sends nothing, if no reference can represent the rows.
         """
-        if not isinstance(release, Release):
-            raise InvalidUpdateError(
-                f"release must be the result of fetch_release(), received {type(release).__name__}"
-            )
-        arrays = rows if isinstance(rows, tuple | list) else [rows]
-        inputs = {str(index): np.asarray(array) for index, array in enumerate(arrays)}
-        reference = build_reference(
-            inputs,
-            lambda drawn: compute_outputs(*(drawn[name] for name in inputs)),
-            output_kind,
-            release.number,
-        )
+        reference = build_reference(name_rows(rows), output_kind)
         if reference is not None:
             self.upload_reference(reference, timeout)
         return reference is not None

@@ -4,9 +4,8 @@ from collections.abc import Mapping
 from typing import Any, Protocol
 
 from layerfair.client.download import Model
-from layerfair.client.releases import Release
 from layerfair.protocol.evaluation import Evaluation
-from layerfair.tensors.reference_file import Reference
+from layerfair.tensors.reference_file import Inputs
 
 
 class TrainingCancelledError(Exception):
@@ -56,8 +55,8 @@ class LocalModel(Protocol):
         """Keep the trained local state, now that the update has been saved."""
         return
 
-    def build_reference(self, release: Release, is_classifier: bool) -> Reference | None:
-        """Summarize the training inputs, or raise with the reason why that is impossible."""
+    def take_training_rows(self) -> Inputs | None:
+        """Return a sample for the reference, or raise InvalidModelError with the obstacle."""
         return None
 
     def has_privacy_budget(self) -> bool:

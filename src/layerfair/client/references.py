@@ -9,8 +9,9 @@ from layerfair.client.errors import ApiError
 from layerfair.client.local_model import LocalModel
 from layerfair.client.releases import Release
 from layerfair.client.state import StateFile
+from layerfair.errors import InvalidModelError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
-from layerfair.tensors.reference_file import Reference
+from layerfair.tensors.reference_file import OutputKind, Reference, build_reference
 
 logger = logging.getLogger("layerfair.client")
 
@@ -40,18 +41,17 @@ class ReferenceSender:
             return
         if not self._is_due(release, version):
             return
-        if (reference := self._build_reference(release, evaluation)) is None:
+        if (reference := self._build_reference(evaluation)) is None:
             return
         with self._state_file.edit() as state:  # An upload without a response may have been stored.
             state["may_be_stored"] = True
         try:
             self.client.upload_reference(reference)
         except ApiError as error:
-            # The release has been discarded, or the servers precede release 0.5.
-            if error.code not in ("conflict", "not_found"):
+            if error.code != "not_found":  # The servers precede release 0.5.
                 raise
         with self._state_file.edit() as state:
-            state.update(release=release.number, release_version=release.version, version=version)
+            state.update(release=release.number, version=version)
 
     def withdraw_if_disallowed(self) -> None:
         """Delete the reference of an earlier run, which had no opt-out or no privacy budget."""
@@ -68,13 +68,18 @@ class ReferenceSender:
             return True
         if release.number == sent["release"]:
             return bool(version - sent["version"] >= _REFRESH_VERSION_COUNT)
-        is_rollback = release.version < sent["release_version"]
-        return bool(is_rollback or version - sent["version"] >= _MIN_VERSION_COUNT)
+        return bool(version - sent["version"] >= _MIN_VERSION_COUNT)
 
-    def _build_reference(self, release: Release, evaluation: Evaluation) -> Reference | None:
+    def _build_reference(self, evaluation: Evaluation) -> Reference | None:
         try:
-            return self.local_model.build_reference(release, evaluation.accuracy is not None)
-        except Exception as error:  # The member's model may raise anything on synthetic rows.
+            if (rows := self.local_model.take_training_rows()) is None:
+                return None
+            output_kind: OutputKind = "values" if evaluation.accuracy is None else "logits"
+            if (reference := build_reference(rows, output_kind)) is None:
+                row_count = len(next(iter(rows.values())))
+                raise InvalidModelError(f"no reference can represent its {row_count} distinct rows")
+            return reference
+        except (LayerfairError, ValueError, TypeError) as error:
             if not self._has_warned:
                 logger.warning(
                     "this member sends no reference, so no stand-in protects it during a long "

@@ -1,13 +1,15 @@
 """Run an unchanged Flower client as a member."""
 
 from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from os import PathLike
-from typing import Any, Unpack
+from typing import TYPE_CHECKING, Any, Unpack
 
 from flwr.app import Context, RecordDict
 from flwr.client import Client, NumPyClient
 from flwr.clientapp import ClientApp
+from numpy.typing import NDArray
 
 from layerfair.client import Model
 from layerfair.client.member import (
@@ -29,6 +31,10 @@ from layerfair.flower.metrics import create_evaluation
 from layerfair.flower.recording import OptimizerTracker, record_fit
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights
+from layerfair.tensors.reference_file import Inputs, name_rows
+
+if TYPE_CHECKING:
+    from layerfair.torch.input_sampler import InputSampler
 
 ConfigFunction = Callable[[int], dict[str, Any]]
 
@@ -44,6 +50,7 @@ def run_member(
     run_config: Mapping[str, Any] | None = None,
     on_fit_config_fn: ConfigFunction | None = None,
     on_evaluate_config_fn: ConfigFunction | None = None,
+    training_rows: NDArray[Any] | Sequence[NDArray[Any]] | None = None,
     **options: Unpack[MemberOptions],
 ) -> None:
     """Have `client` evaluate and train each published version.
@@ -51,6 +58,7 @@ def run_member(
     `tensor_names` is the order of the client's arrays. It is needed only if the model file has
     its own names and the client has no PyTorch module with those names as an attribute.
     `loss_key`, and `node_config` and `run_config` for its Context, apply to a ClientApp.
+    The reference summarizes `training_rows`, or else the inputs of the client's PyTorch module.
     """
     context = Context(0, 0, dict(node_config or {}), RecordDict(), dict(run_config or {}))
     trainer = create_trainer(client, context, loss_key, has_order=bool(tensor_names))
@@ -68,6 +76,10 @@ def run_member(
     model = _FlowerModel(
         lambda names: tensor_names or _infer_tensor_names(client, trainer, names), evaluate, client
     )
+    if training_rows is not None:
+        model.rows = name_rows(training_rows)
+    elif options.get("send_reference", True) and not options.get("add_noise"):
+        model.sampler = _create_sampler(client)
     for version in iterate_versions(kit_directory, model, **options):
         config = create_config(on_fit_config_fn, version + 1)
         model.train_weights(trainer, config, get_update_direction(options) == "gradient")
@@ -81,6 +93,18 @@ def _find_modules(client: object) -> dict[str, Any]:
         for name, value in attributes.items()
         if hasattr(type(value), "named_buffers") and hasattr(value, "state_dict")
     }
+
+
+def _create_sampler(client: object) -> "InputSampler | None":
+    """Return None unless exactly one module of the client has parameters, unlike a loss."""
+    modules = [
+        item for item in _find_modules(client).values() if any(True for _ in item.parameters())
+    ]
+    if len(modules) != 1:
+        return None
+    from layerfair.torch.input_sampler import InputSampler
+
+    return InputSampler(modules[0])
 
 
 def _list_possible_parameters(client: object, weights: Weights) -> set[str]:
@@ -126,6 +150,8 @@ class _FlowerModel(LocalModel):
     result: tuple[Weights, Callable[[], Weights] | None] = field(init=False)
     builder: UpdateBuilder = field(default_factory=UpdateBuilder)
     tracker: OptimizerTracker = field(default_factory=OptimizerTracker)
+    rows: Inputs | None = None
+    sampler: "InputSampler | None" = None
 
     def load_weights(self, model: Model) -> Model:
         published = model.published_weights
@@ -151,7 +177,8 @@ class _FlowerModel(LocalModel):
             check_numeric_update(trained, self.published)
             return trained
 
-        with self.tracker.track_steps():
+        sampler = None if self.has_privacy_budget() else self.sampler
+        with self.tracker.track_steps(), sampler.sample_calls() if sampler else nullcontext():
             if should_record:  # The servers quantize only trainable tensors, but no small ones.
                 names = _list_possible_parameters(self.client, self.published)
                 self.result = record_fit(
@@ -159,6 +186,9 @@ class _FlowerModel(LocalModel):
                 )
             else:
                 self.result = call_fit(), None
+
+    def take_training_rows(self) -> Inputs | None:
+        return self.sampler.take_rows() if self.sampler else self.rows
 
     def has_privacy_budget(self) -> bool:
         return self.tracker.has_privacy_budget

@@ -33,8 +33,8 @@ class CheckpointHeader:
     # In the caller's order. Earlier files have none.
     tensor_names: tuple[str, ...] = ()
     pinned_versions: tuple[int, ...] = ()
-    # `StandInTracker.release_versions`, which lists the members that have a reference.
-    reference_versions: dict[str, int] = field(default_factory=dict)
+    # `StandInTracker.release_versions`, which lists the members that have targets.
+    target_versions: dict[str, int] = field(default_factory=dict)
 
 
 def write_checkpoint(path: Path, header: CheckpointHeader, arrays: Weights) -> None:

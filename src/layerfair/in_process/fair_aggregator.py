@@ -283,7 +283,7 @@ class FairAggregator:
             releases=self.releases.record,
             tensor_names=tuple(self._versions[self.version]),
             pinned_versions=tuple(sorted(self._pinned_versions)),
-            reference_versions=self.stand_ins.release_versions,
+            target_versions=self.stand_ins.release_versions,
         )
         arrays |= self.stand_ins.export_arrays()
         write_checkpoint(Path(path), header, arrays | self.releases.export_arrays())
@@ -298,10 +298,6 @@ class FairAggregator:
     ) -> Self:
         """Return an aggregator that continues exactly where the one passed to `save` was."""
         header, arrays = read_checkpoint(Path(path))
-        if header.reference_versions and forward is None:
-            raise ConfigurationError(
-                f"{path} has members' references, so load needs the `forward` argument"
-            )
         names = header.tensor_names or tuple(header.schema.tensor_by_name)
         versions = {
             version: {name: arrays[f"versions/{version}/{name}"].copy() for name in names}
@@ -329,7 +325,11 @@ class FairAggregator:
         aggregator.releases = ReleaseTracker(aggregator.schema, record, arrays, names)
         keys = [*header.state.stored_member_ids, *[None] * header.state.history.has_direction]
         aggregator._stored_rows = {key: arrays[_get_row_key(key)].copy() for key in keys}
-        aggregator.stand_ins.import_arrays(header.reference_versions, arrays)
+        aggregator.stand_ins.import_arrays(header.target_versions, arrays)
+        if aggregator.stand_ins.references and forward is None:
+            raise ConfigurationError(
+                f"{path} has members' references, so load needs the `forward` argument"
+            )
         return aggregator
 
     def _run_round(
@@ -350,7 +350,9 @@ class FairAggregator:
             inputs = replace(inputs, has_paired_evaluations=True)
         if stand_in is None and self.stand_ins.references:
             request = aggregation.request_stand_in(self.settings, self.state)
-            stand_in = self.stand_ins.compute_update(request, self._versions[self.version])
+            stand_in = self.stand_ins.compute_update(
+                request, self._versions[self.version], self.releases
+            )
         inputs = replace(inputs, stand_in=stand_in.summary if stand_in else None)
         evaluation_summaries, evaluation_rejections = summarize_evaluations(evaluations or {})
         with open_thread_pool(self._thread_count) as map_tasks:

@@ -1,6 +1,6 @@
 """The members' references in a `FairAggregator`, and the stand-in update computed from them."""
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import partial
 from typing import Any
 
@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.errors import ConfigurationError
-from layerfair.in_process.releases import Release, copy_weights
+from layerfair.in_process.releases import ReleaseTracker, copy_weights
 from layerfair.protocol.stand_in import StandInRequest
 from layerfair.tensors import ModelSchema, Weights
 from layerfair.tensors.reference_file import (
@@ -19,12 +19,19 @@ from layerfair.tensors.reference_file import (
     decode_reference,
     encode_reference,
 )
-from layerfair.tensors.stand_in import Backward, StandIn, compute_stand_in
+from layerfair.tensors.stand_in import (
+    Backward,
+    StandIn,
+    compute_missing_targets,
+    compute_stand_in,
+)
+from layerfair.tensors.stand_in_selection import select_members
+from layerfair.tensors.stand_in_targets import Targets
 
 # Runs the model with the given weights in evaluation mode, like `jax.vjp`.
 ModelFunction = Callable[[Weights, Inputs], tuple[NDArray[Any], Backward]]
 
-_ARRAY_PREFIX = "references/"
+_REFERENCE_PREFIX, _TARGETS_PREFIX = "references/", "targets/"
 
 
 class StandInTracker:
@@ -33,64 +40,76 @@ class StandInTracker:
     def __init__(self, forward: ModelFunction | None) -> None:
         self.forward = forward
         self.references: dict[str, Reference] = {}
-        # By member, the latest version that contributed to the release of its reference.
+        self.targets: dict[str, Targets] = {}
+        # By member, the latest version that contributed to the release of its targets.
         self.release_versions: dict[str, int] = {}
         # By member, why the last stand-in could not use its reference.
         self.failures: dict[str, str] = {}
 
     def submit_rows(
-        self,
-        member_id: str,
-        rows: Mapping[str, NDArray[Any]],
-        release: Release,
-        output_kind: OutputKind = "logits",
+        self, member_id: str, rows: Mapping[str, NDArray[Any]], output_kind: OutputKind = "logits"
     ) -> bool:
         """Build a member's reference from a sample of its training inputs, by input name.
 
         Return False if no reference can represent the rows. The member then keeps its last one.
         """
-        if (forward := self.forward) is None:
+        if self.forward is None:
             raise ConfigurationError("submit_rows needs the `forward` argument of FairAggregator")
-        reference = build_reference(
-            rows,
-            lambda inputs: forward(release.weights, inputs)[0],
-            output_kind,
-            release.number,
-            seed=int.from_bytes(member_id.encode()[-7:]),
-        )
-        if reference is not None:
+        if (reference := build_reference(rows, output_kind)) is not None:
             self.references[member_id] = reference
-            self.release_versions[member_id] = release.version
+            self._drop_targets([member_id])
         return reference is not None
 
-    def compute_update(self, request: StandInRequest, weights: Weights) -> StandIn | None:
+    def compute_update(
+        self, request: StandInRequest, weights: Weights, releases: ReleaseTracker
+    ) -> StandIn | None:
         """Return the stand-in for `weights`, which are those of `request.version`."""
         self.failures = {}
-        if self.forward is None or self.references.keys().isdisjoint(request.overdue_weights):
+        has_reference = not self.references.keys().isdisjoint(request.overdue_weights)
+        member_ids = select_members(request, self.references) if has_reference else []
+        self._drop_targets(self.targets.keys() - member_ids)
+        if self.forward is None or not member_ids:
             return None
+        missing = {key: self.references[key] for key in member_ids if key not in self.targets}
+        if missing and (release := releases.current):
+            forward = partial(self.forward, copy_weights(release.weights))
+            targets, self.failures = compute_missing_targets(missing, forward)
+            self.targets |= targets
+            self.release_versions |= dict.fromkeys(targets, release.version)
         forward = partial(self.forward, copy_weights(weights))
-        stand_in = compute_stand_in(request, self.references, forward)
-        self.failures = stand_in.failures
+        stand_in = compute_stand_in(request, self.references, self.targets, forward)
+        self.failures |= stand_in.failures
         return stand_in if stand_in.summary.member_ids else None
 
     def drop_references(self, member_ids: Collection[str], restore_version: int | None) -> None:
-        """Drop those of `member_ids`, and those of the releases after `restore_version`."""
-        for member_id, version in list(self.release_versions.items()):
-            is_rolled_back = restore_version is not None and version > restore_version
-            if is_rolled_back or member_id in member_ids:
-                del self.references[member_id], self.release_versions[member_id]
+        """Drop those of `member_ids`, and the targets of the releases after `restore_version`."""
+        for member_id in member_ids:
+            self.references.pop(member_id, None)
+        self._drop_targets(
+            member_id
+            for member_id, version in self.release_versions.items()
+            if member_id in member_ids
+            or (restore_version is not None and version > restore_version)
+        )
+
+    def _drop_targets(self, member_ids: Iterable[str]) -> None:
+        for member_id in self.targets.keys() & set(member_ids):
+            del self.targets[member_id], self.release_versions[member_id]
 
     def export_arrays(self) -> Weights:
         return {
-            _ARRAY_PREFIX + member_id: np.frombuffer(encode_reference(reference), np.uint8)
+            _REFERENCE_PREFIX + member_id: np.frombuffer(encode_reference(reference), np.uint8)
             for member_id, reference in self.references.items()
-        }
+        } | {_TARGETS_PREFIX + member_id: targets for member_id, targets in self.targets.items()}
 
     def import_arrays(self, release_versions: Mapping[str, int], arrays: Weights) -> None:
+        """`release_versions` is that attribute of the tracker that exported `arrays`."""
         self.release_versions = dict(release_versions)
+        self.targets = {key: arrays[_TARGETS_PREFIX + key] for key in release_versions}
         self.references = {
-            member_id: decode_reference(arrays[_ARRAY_PREFIX + member_id].tobytes())
-            for member_id in release_versions
+            name.removeprefix(_REFERENCE_PREFIX): decode_reference(array.tobytes())
+            for name, array in arrays.items()
+            if name.startswith(_REFERENCE_PREFIX)
         }
 
 

@@ -12,6 +12,8 @@ class StandInRequest:
     overdue_weights: dict[str, float]
     # The members with a recent update. An overdue member with similar inputs needs no stand-in.
     present_member_ids: tuple[str, ...]
+    # The number of members that may be dishonest.
+    max_outlier_count: int = 1
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,7 @@ from layerfair._support.text import format_count
 MissingReason = Literal[
     "similar_member_attends",
     "no_reference",
+    "no_release",
     "no_program",
     "no_pytorch",
     "worker_late",
@@ -16,7 +17,8 @@ MissingReason = Literal[
 ]
 MISSING_REASON_DESCRIPTIONS: dict[MissingReason, str] = {
     "similar_member_attends": "a member with similar inputs attends, so none is needed",
-    "no_reference": "the member has sent no reference, or its release was rolled back",
+    "no_reference": "the member has sent no reference",
+    "no_release": "the model has no release yet, whose outputs a stand-in could preserve",
     "no_program": "no worker runs, as the model file has no program; run `layerfair worker`",
     "no_pytorch": "no worker runs, as the coordinator lacks PyTorch; install layerfair[torch]",
     "worker_late": "the worker has not finished in time; see the coordinator's log",

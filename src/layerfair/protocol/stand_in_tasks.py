@@ -6,6 +6,7 @@ from layerfair.protocol.stand_in import StandInRequest, StandInSummary
 
 TASK_PATH = "/v1/admin/stand-in/task"
 REFERENCES_PATH = "/v1/admin/stand-in/references"
+TARGETS_PATH = "/v1/admin/stand-in/targets"
 RESULT_PATH = "/v1/admin/stand-in/result"
 UPDATE_PATH = "/v1/admin/stand-in/updates/{version}"
 # The body of a result starts with a `StandInResult` of this many bytes. An update file follows.
@@ -24,6 +25,10 @@ class StandInTask:
     """Of the version of `request`."""
     reference_ids: dict[str, str]
     """By member that has a reference, a value that changes whenever the reference does."""
+    target_ids: dict[str, str]
+    """Likewise, by member that has targets."""
+    release_digest: str | None
+    """Of the release from which missing targets are computed, or None if there is none."""
     revocation_token: int
     """Changes whenever a member is revoked, which invalidates the task."""
 

@@ -1,10 +1,11 @@
-"""The stored references of members and results of stand-in workers, with no I/O.
+"""The stored references of members, and the targets and results of workers, with no I/O.
 
 Only a publication or a revocation deletes a result, and both end the attempts that could read its
 row. A worker therefore never causes the collection of a row that a round is reading.
 """
 
 from dataclasses import dataclass
+from typing import TypeVar
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.metadata import Snapshot, Transaction
@@ -12,20 +13,30 @@ from layerfair.protocol.stand_in import StandInSummary
 from layerfair.protocol.stand_in_coverage import StandInCoverage
 from layerfair.protocol.stand_in_tasks import StandInResult
 from layerfair.rounds import keys
-from layerfair.rounds.records import find_record, list_records
+from layerfair.rounds.records import Published, find_record, get_record, list_records
+from layerfair.rounds.releases.records import Release, get_releases
 from layerfair.storage.layout import ObjectReference
 
+T = TypeVar("T")
+
 REFERENCE_RANGE = keys.build_range(keys.REFERENCES)
+TARGETS_RANGE = keys.build_range(keys.STAND_IN_TARGETS)
 RESULT_RANGE = keys.build_range(keys.STAND_IN_RESULTS)
 
 
 @dataclass(frozen=True)
 class StoredReference:
     file: ObjectReference
-    release_number: int
-    release_version: int
     received_version: int
     """The published version when the file arrived."""
+
+
+@dataclass(frozen=True)
+class StoredTargets:
+    """They exist only while the member is overdue, and no similar member attends."""
+
+    file: ObjectReference
+    release_version: int
 
 
 @dataclass(frozen=True)
@@ -59,10 +70,32 @@ def find_newest_result(snapshot: Snapshot) -> StoredResult | None:
 
 
 def get_references(snapshot: Snapshot) -> dict[str, StoredReference]:
+    return _get_member_records(snapshot, keys.REFERENCES, StoredReference)
+
+
+def get_targets(snapshot: Snapshot) -> dict[str, StoredTargets]:
+    return _get_member_records(snapshot, keys.STAND_IN_TARGETS, StoredTargets)
+
+
+def _get_member_records(snapshot: Snapshot, prefix: str, record_type: type[T]) -> dict[str, T]:
     return {
-        keys.parse_last_part(entry.key): decode_json(StoredReference, entry.value)
-        for entry in snapshot.list(keys.REFERENCES)
+        keys.parse_last_part(entry.key): decode_json(record_type, entry.value)
+        for entry in snapshot.list(prefix)
     }
+
+
+def find_target_release(snapshot: Snapshot) -> Release | None:
+    """Return the current release, unless it precedes a model replacement."""
+    release, published = (
+        get_releases(snapshot).current,
+        get_record(snapshot, keys.PUBLISHED, Published),
+    )
+    return release if release and release.version >= published.lineage.schema_version else None
+
+
+def list_member_keys(member_id: str) -> list[str]:
+    """Return the keys of the member's reference and targets."""
+    return [keys.build_key(p, member_id) for p in (keys.REFERENCES, keys.STAND_IN_TARGETS)]
 
 
 def find_newest_row(snapshot: Snapshot) -> StandInRow | None:
@@ -73,13 +106,14 @@ def find_newest_row(snapshot: Snapshot) -> StandInRow | None:
 def list_stand_in_objects(snapshot: Snapshot) -> list[ObjectReference | None]:
     return [
         *(stored.file for stored in get_references(snapshot).values()),
+        *(stored.file for stored in get_targets(snapshot).values()),
         *(stored.row for stored in list_records(snapshot, keys.STAND_IN_RESULTS, StoredResult)),
     ]
 
 
 def withdraw_reference(member_id: str) -> Transaction:
     """Delete the member's reference. Running tasks stay valid, or a member could fail them all."""
-    deletes = [keys.build_key(keys.REFERENCES, member_id)]
+    deletes = list_member_keys(member_id)
     return Transaction(puts={keys.REFERENCE_DELETION: encode_json(True)}, deletes=deletes)
 
 

@@ -1,4 +1,4 @@
-"""Store and delete a member's reference. Only stand-in workers and backups read it."""
+"""Store and delete a member's reference and targets. Only workers and backups read them."""
 
 from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError, UnavailableError
@@ -6,14 +6,20 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.members import confirm_member
 from layerfair.rounds.records import OpenRound, Published, find_record, get_record, get_revisions
-from layerfair.rounds.releases.records import ReleaseResults, get_releases
-from layerfair.rounds.stand_ins import StoredReference, withdraw_reference
+from layerfair.rounds.stand_ins import (
+    StoredReference,
+    StoredTargets,
+    find_target_release,
+    list_member_keys,
+    withdraw_reference,
+)
 from layerfair.server.ingest import ensure_disk_space
 from layerfair.server.model_context import ModelContext
 from layerfair.storage.catalog import declare_intent
-from layerfair.storage.layout import create_reference
+from layerfair.storage.layout import ObjectReference, create_reference
 from layerfair.storage.writer import create_memory_source, write_object
 from layerfair.tensors.reference_file import decode_reference
+from layerfair.tensors.stand_in_targets import decode_targets
 
 
 async def store_reference(
@@ -21,57 +27,62 @@ async def store_reference(
 ) -> None:
     """Return once the member's stored reference is durable, and as new as `content`.
 
-    Of the files for one release that arrive during one version, the first stands.
+    Of the files that arrive during one version, the first stands.
     """
-    key, node = keys.build_key(keys.REFERENCES, member_id), context.node
-    compared_keys = (key, credential_key, keys.PUBLISHED, keys.ROLLBACK, keys.OPEN_ROUND)
-    snapshot = await context.metadata.read(*compared_keys, keys.RELEASES)
+    key, targets_key = list_member_keys(member_id)
+    snapshot = await context.metadata.read(key, credential_key, keys.PUBLISHED)
     confirm_member(snapshot, credential_key, member_id)
-    release_number = decode_reference(content).release_number
-    release_version = await _read_release_version(context, snapshot, release_number)
+    decode_reference(content)
     version = get_record(snapshot, keys.PUBLISHED, Published).version
     previous = find_record(snapshot, key, StoredReference)
-    if previous and (previous.release_number, previous.received_version) >= (
-        release_number,
-        version,
-    ):
+    if previous and previous.received_version >= version:
         return
-    await ensure_disk_space(node, len(content))
     file = create_reference("reference", len(content))
-    record = StoredReference(file, release_number, release_version, version)
-    async with declare_intent(node.metadata, file) as intent:
-        await write_object(node.network, file, create_memory_source(content), node.reserved_bytes)
-        revisions = get_revisions(snapshot, *compared_keys)
-        if not await intent.commit(
-            context.metadata, Transaction(revisions, {key: encode_json(record)})
-        ):
-            raise UnavailableError("the round or the member's records changed during the upload")
+    puts = {key: encode_json(StoredReference(file, version))}
+    revisions = get_revisions(snapshot, key, credential_key)
+    await _commit_file(context, file, content, Transaction(revisions, puts, [targets_key]))
 
 
-async def _read_release_version(context: ModelContext, snapshot: Snapshot, number: int) -> int:
-    """A candidate may have replaced the release since the member downloaded it."""
-    release = current = get_releases(snapshot).current
-    if release and number < release.number:
-        key = keys.build_key(keys.RELEASE_RESULTS, number)
-        results = find_record(await context.metadata.read(key), key, ReleaseResults)
-        release = results.release if results else None
+async def store_targets(
+    context: ModelContext, member_id: str, reference_id: str, release_digest: str, content: bytes
+) -> None:
+    """Store what a worker computed from the member's current reference and the current release."""
+    decode_targets(content)
+    reference_key, key = list_member_keys(member_id)
+    compared_keys = (reference_key, keys.PUBLISHED, keys.ROLLBACK, keys.OPEN_ROUND)
+    snapshot = await context.metadata.read(*compared_keys, keys.RELEASES)
+    reference = find_record(snapshot, reference_key, StoredReference)
+    if reference is None or reference.file.object_id != reference_id:
+        raise RequestError("conflict", f"{member_id!r:.80} has no reference {reference_id!r:.80}")
+    release = find_target_release(snapshot)
+    if release is None or release.model.digest != release_digest:
+        raise RequestError("conflict", f"the release does not have digest {release_digest!r:.80}")
+    if _is_rollback_pending(snapshot, release.version):
+        raise RequestError("conflict", f"a rollback is discarding release {release.number}")
+    file = create_reference("targets", len(content))
+    puts = {key: encode_json(StoredTargets(file, release.version))}
+    revisions = get_revisions(snapshot, *compared_keys)
+    await _commit_file(context, file, content, Transaction(revisions, puts))
+
+
+def _is_rollback_pending(snapshot: Snapshot, release_version: int) -> bool:
     published = get_record(snapshot, keys.PUBLISHED, Published)
-    if release is None or release.number != number:
-        raise RequestError("conflict", f"release {number} is not a recent release")
     open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
     has_closed_round = open_round.number > published.version + 1
     restoring_version = open_round.restoring_version if has_closed_round else None
     pending_versions = (find_record(snapshot, keys.ROLLBACK, int), restoring_version)
-    if (
-        release.version < published.lineage.schema_version
-        or any(version is not None and version < release.version for version in pending_versions)
-        # The regression guard can discard a release's version, and leave the release deployed.
-        or (release is not current and published.lineage.is_discarded(release.version))
-    ):
-        raise RequestError(
-            "conflict", f"a rollback or a model replacement has discarded release {number}"
-        )
-    return release.version
+    return any(version is not None and version < release_version for version in pending_versions)
+
+
+async def _commit_file(
+    context: ModelContext, file: ObjectReference, content: bytes, transaction: Transaction
+) -> None:
+    node = context.node
+    await ensure_disk_space(node, len(content))
+    async with declare_intent(node.metadata, file) as intent:
+        await write_object(node.network, file, create_memory_source(content), node.reserved_bytes)
+        if not await intent.commit(context.metadata, transaction):
+            raise UnavailableError("the round or the member's records changed during the upload")
 
 
 async def delete_reference(context: ModelContext, member_id: str) -> None:

@@ -5,6 +5,7 @@ import os
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from itertools import chain
 
 import numpy as np
 
@@ -26,14 +27,20 @@ from layerfair.rounds.records import (
     get_revision,
     get_settings,
 )
+from layerfair.rounds.releases.records import Release
 from layerfair.rounds.stand_ins import (
     REFERENCE_RANGE,
+    TARGETS_RANGE,
     StoredResult,
+    find_target_release,
     get_references,
     get_stand_in_state,
+    get_targets,
+    list_member_keys,
 )
 from layerfair.server.model_context import ModelContext
 from layerfair.storage.catalog import declare_intent
+from layerfair.storage.layout import ObjectReference
 from layerfair.storage.reader import ObjectLostError, open_reader, read_object
 from layerfair.storage.writer import write_object
 from layerfair.tensors import Weights
@@ -68,40 +75,52 @@ async def wait_until_due(context: ModelContext, timeout: float) -> bool:
     return True
 
 
-async def read_task(context: ModelContext) -> tuple[StandInTask, Published] | None:
+async def read_task(context: ModelContext) -> tuple[StandInTask, Published, Release | None] | None:
     snapshot = await context.metadata.read(
-        *_DUE_RANGES, *keys.SETTINGS_KEYS, keys.STAND_IN_REVOCATION, REFERENCE_RANGE
+        *_DUE_RANGES,
+        *keys.SETTINGS_KEYS,
+        keys.STAND_IN_REVOCATION,
+        keys.RELEASES,
+        REFERENCE_RANGE,
+        TARGETS_RANGE,
     )
     if not _is_result_due(snapshot):
         return None
     published, live = get_record(snapshot, keys.PUBLISHED, Published), get_settings(snapshot)
     checkpoint = await read_checkpoint(context.node.network, published)
-    references = get_references(snapshot)
+    references, release = get_references(snapshot), find_target_release(snapshot)
     task = StandInTask(
         request_stand_in(
             build_settings(live.strategy, live.get_policy_settings()), checkpoint.state
         ),
         published.model.digest,
         {member_id: stored.file.object_id for member_id, stored in references.items()},
+        {member_id: stored.file.object_id for member_id, stored in get_targets(snapshot).items()},
+        release.model.digest if release else None,
         get_revision(snapshot, keys.STAND_IN_REVOCATION),
     )
-    return task, published
+    return task, published, release
 
 
-async def read_references(context: ModelContext, member_ids: Iterable[str]) -> dict[str, bytes]:
-    """Return the members' current files, without those that were deleted or are lost."""
-    reference_keys = [keys.build_key(keys.REFERENCES, member_id) for member_id in member_ids]
-    references = get_references(await context.metadata.read(*reference_keys))
-    object_ids = [stored.file.object_id for stored in references.values()]
-    reader, contents = await open_reader(context.node.network, object_ids), {}
+async def read_references(
+    context: ModelContext, member_ids: Iterable[str]
+) -> tuple[dict[str, bytes], dict[str, bytes]]:
+    """Return the members' reference files and target files, without deleted or lost ones."""
+    snapshot = await context.metadata.read(*chain.from_iterable(map(list_member_keys, member_ids)))
+    references = {key: stored.file for key, stored in get_references(snapshot).items()}
+    targets = {key: stored.file for key, stored in get_targets(snapshot).items()}
+    files, contents = [*references.values(), *targets.values()], {}
+    reader = await open_reader(context.node.network, [file.object_id for file in files])
 
-    async def read_file(member_id: str) -> None:
+    async def read_file(file: ObjectReference) -> None:
         with suppress(ObjectLostError):
-            parts = reader.stream_object(references[member_id].file)
-            contents[member_id] = b"".join([part async for part in parts])
+            contents[file] = b"".join([part async for part in reader.stream_object(file)])
 
-    await gather_or_cancel(map(read_file, references))
-    return contents
+    def get_contents(member_files: dict[str, ObjectReference]) -> dict[str, bytes]:
+        return {key: contents[file] for key, file in member_files.items() if file in contents}
+
+    await gather_or_cancel(map(read_file, files))
+    return get_contents(references), get_contents(targets)
 
 
 async def read_update(context: ModelContext, version: int) -> Weights:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -21,10 +22,12 @@ from layerfair.protocol.stand_in import StandInSummary
 from layerfair.protocol.stand_in_tasks import StandInResult, StandInTask
 from layerfair.rounds.model_store import open_model_store
 from layerfair.rounds.records import Published
+from layerfair.rounds.releases.records import Release
 from layerfair.rpc import PeerTable
 from layerfair.server import stand_in_store
 from layerfair.server.model_context import ModelContext, open_model_context
 from layerfair.server.node import open_node
+from layerfair.server.references import store_targets
 from layerfair.tensors import ModelSchema
 from layerfair.tls.contexts import reload_certificates
 
@@ -84,17 +87,30 @@ async def _serve_tasks(
             ):
                 await complete_task(*due)
 
-    async def complete_task(task: StandInTask, published: Published) -> None:
+    async def complete_task(
+        task: StandInTask, published: Published, release: Release | None
+    ) -> None:
+        if published.lineage.schema_version != context.schema_version:
+            raise UnavailableError("the model is being replaced")
         for member_ids in solver.list_outdated_batches(task):
-            solver.add_references(task, await stand_in_store.read_references(context, member_ids))
+            solver.add_files(task, *await stand_in_store.read_references(context, member_ids))
         model = await _read_model(context, published)
+        needs_targets = await asyncio.to_thread(solver.select_members, task)
+        release_model = await _read_model(context, release) if needs_targets and release else None
+        target_files: dict[str, bytes] = {}
         try:
+            if release_model:
+                target_files = await asyncio.to_thread(solver.add_targets, release_model)
             result, content = await asyncio.to_thread(solver.solve_task, task, model)
         except Exception as error:  # Another attempt on this version would fail in the same way.
             logger.error("version %d gets no stand-in: %r", published.version, error)
             failed_ids = tuple(task.request.overdue_weights)
             summary, content = StandInSummary(published.version, ()), b""
             result = StandInResult(summary, task.digest, task.revocation_token, (), failed_ids)
+        for member_id, file in target_files.items():
+            reference_id, digest = task.reference_ids[member_id], task.release_digest or ""
+            with suppress(RequestError):  # The next task computes them again.
+                await store_targets(context, member_id, reference_id, digest, file)
         try:
             await stand_in_store.store_result(context, result, content)
         except RequestError as error:
@@ -116,10 +132,8 @@ def _create_solver(config: ServerConfig) -> "TaskSolver":
     return TaskSolver()
 
 
-async def _read_model(context: ModelContext, published: Published) -> Model:
+async def _read_model(context: ModelContext, published: Published | Release) -> Model:
     cache, schema = context.node.scratch.models, context.schema
-    if published.lineage.schema_version != context.schema_version:
-        raise UnavailableError("the model is being replaced")
     await cache.ensure_cached(context.node.network, published.model)
     with cache.open(published.model.reference) as file:
         content = np.frombuffer(await asyncio.to_thread(file.read, 0, file.size), np.uint8)

@@ -6,8 +6,8 @@ from typing import Any
 
 import numpy as np
 
-from layerfair.aggregation import AggregationSettings, UpdateSummary, request_stand_in
-from layerfair.in_process import FairAggregator, Release
+from layerfair.aggregation import AggregationSettings, UpdateSummary
+from layerfair.in_process import FairAggregator
 from layerfair.in_process.encodings import EXACT_ENCODINGS, Encodings
 from layerfair.in_process.inputs import Evaluations, validate_count
 from layerfair.protocol.evaluation import Evaluation
@@ -54,7 +54,7 @@ class AggregatorStrategy:
 
     Unless `send_evaluations` is false, a round's participants also evaluate the version that it
     produced, and compare the open candidate with the release, as they do on a server. Unless
-    `send_references` is false, they then build their references for the stand-in update.
+    `send_references` is false, those that have seen a release then send their references.
     """
 
     def __init__(self, federation: Federation, options: Options | None = None) -> None:
@@ -67,9 +67,7 @@ class AggregatorStrategy:
             forward=forward if options.get("send_references", True) else None,
             **arguments,
         )
-        # By member index, the release that it has evaluated since it built its last reference.
-        self._evaluated_releases: dict[int, Release] = {}
-        self._sampled_ids: set[str] = set()
+        self._sampled_indices: set[int] = set()
         tensor_slices = get_tensor_slices(federation.initial_weights)
         self._columns = [tensor_slices[tensor.name] for tensor in self.aggregator.schema.tensors]
         self._previous_indices = np.zeros(0, np.int64)
@@ -97,7 +95,6 @@ class AggregatorStrategy:
                 self.aggregator.weights, absent_indices, round_number
             )
             self._compare_candidate(indices, round_number)
-            self._build_references()
         result = self.aggregator.aggregate_matrix(
             summaries,
             np.concatenate([updates.deltas[:, columns] for columns in self._columns], axis=1),
@@ -123,10 +120,10 @@ class AggregatorStrategy:
         """Submit paired evaluations. A subclass can alter them, to simulate dishonest members."""
         self.aggregator.releases.submit_evaluations(candidate, release)
 
-    def submit_rows(self, member_id: str, rows: Inputs, release: Release) -> None:
+    def submit_rows(self, member_id: str, rows: Inputs) -> None:
         """Build a member's reference. A subclass can alter it, to simulate dishonest members."""
         output_kind: OutputKind = getattr(self._federation, "output_kind", "logits")
-        self.aggregator.stand_ins.submit_rows(member_id, rows, release, output_kind)
+        self.aggregator.stand_ins.submit_rows(member_id, rows, output_kind)
 
     def _compare_candidate(self, indices: IndexArray, round_number: int) -> None:
         releases, member_ids = self.aggregator.releases, self._federation.member_ids
@@ -135,25 +132,18 @@ class AggregatorStrategy:
         indices = indices[[member_ids[i] not in releases.record.evaluations for i in indices]]
         release = releases.current
         if release and self.aggregator.stand_ins.forward:
-            self._evaluated_releases |= dict.fromkeys(indices.tolist(), release)
+            self._build_references(indices)
         self.submit_pairs(
             self.evaluate_weights(candidate.weights, indices, round_number),
             self.evaluate_weights(release.weights, indices, round_number) if release else None,
         )
 
-    def _build_references(self) -> None:
-        """Defer each reference until it can matter. A present member's outputs are never used."""
-        aggregator, federation = self.aggregator, self._federation
-        overdue_ids = request_stand_in(aggregator.settings, aggregator.state).overdue_weights
-        for index in list(self._evaluated_releases) if overdue_ids else ():
-            member_id = federation.member_ids[index]
-            if member_id in overdue_ids or member_id not in self._sampled_ids:
-                rows = federation.sample_inputs(index)  # type: ignore[attr-defined]
-                release = self._evaluated_releases.pop(index)
-                if rows is not None:
-                    with np.errstate(all="ignore"):
-                        self.submit_rows(member_id, rows, release)
-                self._sampled_ids.add(member_id)
+    def _build_references(self, indices: IndexArray) -> None:
+        """A simulated member's inputs never change, so one reference suffices."""
+        for index in sorted(set(indices.tolist()) - self._sampled_indices):
+            if (rows := self._federation.sample_inputs(index)) is not None:  # type: ignore[attr-defined]
+                self.submit_rows(self._federation.member_ids[index], rows)
+            self._sampled_indices.add(index)
 
     def _build_evaluations(
         self, indices: IndexArray, losses: FloatArray, scores: FloatArray

@@ -1,10 +1,11 @@
-"""Compute the stand-in update: one distillation step toward the overdue members' references.
+"""Compute the stand-in update: one distillation step toward the overdue members' targets.
 
 Measurements: journal/long-absence-designs.md.
 """
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -20,7 +21,7 @@ from layerfair.tensors.reference_file import (
     Reference,
     hash_counters,
 )
-from layerfair.tensors.stand_in_selection import select_members
+from layerfair.tensors.stand_in_targets import Targets, compute_row_seed, compute_targets
 
 # By tensor name. A tensor that is left out has a gradient of zero.
 Gradients = dict[str, NDArray[np.float32]]
@@ -29,8 +30,8 @@ Backward = Callable[[NDArray[np.float32]], Mapping[str, NDArray[Any]]]
 # Runs the model in evaluation mode. Each `Backward` is called at most once.
 Forward = Callable[[Inputs], tuple[NDArray[Any], Backward]]
 
-# Bound on a member's gradient norm and on its own step's length, relative to the median member's.
-_MAX_MEDIAN_RATIO = 2.0
+# Bound on the longest steps of the members, relative to the next one's.
+_MAX_LENGTH_RATIO = 2.0
 # The row's length in Polyak steps. It has only a small weight in the aggregator's mean.
 _POLYAK_STEP_COUNT = 4.0
 
@@ -47,36 +48,60 @@ class StandIn:
     encoding: Encoding | None = None
 
 
-def compute_stand_in(
-    request: StandInRequest, references: Mapping[str, Reference], forward: Forward
-) -> StandIn:
-    """Return the update for `request`, given the `forward` pass of `request.version`.
+def compute_missing_targets(
+    references: Mapping[str, Reference], release_forward: Forward
+) -> tuple[dict[str, Targets], dict[str, str]]:
+    """Return the targets by member, and for the other members why the release did not run."""
+    targets: dict[str, Targets] = {}
+    failures: dict[str, str] = {}
+    for member_id, reference in references.items():
+        with _record_failure(failures, member_id):
+            targets[member_id] = compute_targets(
+                member_id, reference, lambda rows: release_forward(rows)[0]
+            )
+    return targets, failures
 
-    `references` includes those of the present members. Memory holds two gradients at a time.
+
+def compute_stand_in(
+    request: StandInRequest,
+    references: Mapping[str, Reference],
+    targets: Mapping[str, Targets],
+    forward: Forward,
+) -> StandIn:
+    """Return the update for the members of `targets`, given the `forward` pass of the version.
+
+    Memory holds two gradients at a time.
     """
-    measurements, failures = {}, {}
-    for member_id in select_members(request, references):
-        try:
-            divergence, gradients = _differentiate(references[member_id], request.version, forward)
+
+    def differentiate(member_id: str) -> tuple[float, Gradients]:
+        reference, seed = references[member_id], compute_row_seed(member_id)
+        return _differentiate(reference, targets[member_id], seed, request.version, forward)
+
+    measurements: dict[str, tuple[float, float]] = {}
+    failures: dict[str, str] = {}
+    for member_id in sorted(targets):
+        with _record_failure(failures, member_id):
+            divergence, gradients = differentiate(member_id)
             if not math.isfinite(divergence + (norm := _compute_norm(gradients))):
                 raise ValueError(f"the divergence is {divergence} and its gradient's norm {norm}")
             measurements[member_id] = divergence, norm
-        except Exception as error:  # A member's rows can make a model raise any exception.
-            failures[member_id] = f"{type(error).__name__}: {error}"
     summary = StandInSummary(request.version, tuple(sorted(measurements)))
     if not measurements:
         return StandIn(summary, {}, failures)
 
     divergences, norms = np.array(list(measurements.values())).T
     weights = np.array([request.overdue_weights[member_id] for member_id in measurements])
-    weights *= _compute_clip_factors(norms) / weights.sum()
+    # Each member's own Polyak step counts. Extreme inputs have steep gradients, and so short steps.
+    inverse_norms = np.divide(1, norms, out=np.zeros_like(norms), where=norms > 0)
+    lengths = _limit_lengths(request, divergences * inverse_norms)
+    weights *= lengths * inverse_norms
+    weights /= weights.sum() or 1.0
     delta: Gradients = {}
     for member_id, weight in zip(measurements, weights.tolist(), strict=True):
-        _, gradients = _differentiate(references[member_id], request.version, forward)
+        _, gradients = differentiate(member_id)
         for name, gradient in gradients.items():
             delta[name] = delta.get(name, 0) + np.float32(weight) * gradient
-    lengths = np.divide(divergences, norms, out=np.zeros_like(norms), where=norms > 0)
-    divergence = float(weights @ (divergences * _compute_clip_factors(lengths)))
+    divergence = float(weights @ (lengths * norms))
     # Polyak's step needs no learning rate. The aggregator limits it by the live updates' norms.
     if norm := _compute_norm(delta):
         length = min(_POLYAK_STEP_COUNT * divergence / norm, MAX_DELTA_MAGNITUDE / 2)
@@ -107,16 +132,27 @@ def compute_divergence(
     return max(float(total) / len(errors), 0.0), gradient
 
 
-def _differentiate(reference: Reference, version: int, forward: Forward) -> tuple[float, Gradients]:
-    counters = version * MIN_ROW_COUNT + np.arange(MIN_ROW_COUNT)
-    hashes = hash_counters(reference.seed, counters)
-    row_indexes = (hashes % np.uint64(len(reference.outputs))).astype(np.int64)
-    targets = reference.outputs[row_indexes]
+@contextmanager
+def _record_failure(failures: dict[str, str], member_id: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:  # A member's rows can make a model raise any exception.
+        failures[member_id] = f"{type(error).__name__}: {error}"
+
+
+def _differentiate(
+    reference: Reference, targets: Targets, seed: int, version: int, forward: Forward
+) -> tuple[float, Gradients]:
+    # A classifier may return probabilities, which are compared as values.
+    output_kind = "values" if targets.min() >= 0 and targets.max() <= 1 else reference.output_kind
+    hashes = hash_counters(seed, version * MIN_ROW_COUNT + np.arange(MIN_ROW_COUNT))
+    row_indexes = (hashes % np.uint64(len(targets))).astype(np.int64)
+    targets = targets[row_indexes]
     with np.errstate(all="ignore"):
-        outputs, backward = forward(reference.draw_rows(row_indexes))
+        outputs, backward = forward(reference.draw_rows(seed, row_indexes))
         if outputs.shape != targets.shape:
             raise ValueError(f"expected outputs of shape {targets.shape}, received {outputs.shape}")
-        divergence, gradient = compute_divergence(outputs, targets, reference.output_kind)
+        divergence, gradient = compute_divergence(outputs, targets, output_kind)
         gradients = backward(gradient).items()
         return divergence, {name: np.asarray(values, np.float32) for name, values in gradients}
 
@@ -134,8 +170,7 @@ def _compute_norm(gradients: Gradients) -> float:
     )
 
 
-def _compute_clip_factors(values: NDArray[np.float64]) -> NDArray[np.float64]:
-    """The lower median is used so that one of two members cannot raise the limit."""
-    positive = np.sort(values[values > 0])
-    limit = _MAX_MEDIAN_RATIO * positive[(len(positive) - 1) // 2] if len(positive) else 1.0
-    return np.asarray(limit / np.maximum(values, limit))
+def _limit_lengths(request: StandInRequest, lengths: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Limit as many as may be dishonest, and at most half. Short ones then cannot set the limit."""
+    count = min(request.max_outlier_count, len(lengths) // 2)
+    return np.asarray(np.minimum(lengths, _MAX_LENGTH_RATIO * np.sort(lengths)[-1 - count]))

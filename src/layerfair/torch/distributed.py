@@ -1,7 +1,6 @@
 """One member loop for all ranks of a torch.distributed job. Only rank 0 contacts the servers."""
 
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from datetime import timedelta
 from typing import Any, Literal
 
@@ -14,11 +13,10 @@ from layerfair.client.update_builder import Arrays
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.primary_metric import get_requested_metric, request_metric
-from layerfair.tensors.reference_file import Inputs, Reference
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.state_dict import load_arrays
 
-_Command = Literal["evaluate", "evaluate_other", "run_release", "train", "discard", "fail", "stop"]
+_Command = Literal["evaluate", "evaluate_other", "train", "discard", "fail", "stop"]
 # The other ranks wait through rounds and outages, which exceed the default group's timeout.
 _COMMAND_TIMEOUT = timedelta(days=365)
 
@@ -71,13 +69,6 @@ class DistributedModel(TorchModel):
         )
         return super().evaluate_other_weights(model, local_weights)
 
-    def run_release(
-        self, rows: Inputs, weights: Arrays, release_number: int, is_classifier: bool
-    ) -> Reference:
-        """Every rank runs the same rows, since a forward pass may have collective operations."""
-        self._send_command("run_release", rows, weights, release_number, is_classifier)
-        return super().run_release(rows, weights, release_number, is_classifier)
-
     def get_base_arrays(self) -> Arrays:
         return super().get_base_arrays() if self.is_sender else self._received_arrays
 
@@ -108,9 +99,6 @@ class DistributedModel(TorchModel):
                         self.state.substitute_weights(published, local_weights),
                     ):
                         self.call_evaluate()
-                case ("run_release", *arguments):
-                    with suppress(Exception):  # Rank 0 logs the same failure.
-                        super().run_release(*arguments)
                 case ("train", version):
                     yield version
                 case ("discard",):

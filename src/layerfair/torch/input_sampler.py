@@ -37,12 +37,12 @@ class InputSampler:
         self._layout: dict[str, tuple[Any, ...]] = {}
         self._remaining_call_count = self._remaining_row_count = 0
         self._problem: str | None = None
-        self.has_observed_training = False
+        self._has_observed_training = False
 
     @contextmanager
     def sample_calls(self) -> Iterator[None]:
         """Observe the module's calls inside the block, unless the sample is complete."""
-        self.has_observed_training = True
+        self._has_observed_training = True
         with ExitStack() as stack:
             if self._problem is None and len(self._rows) < MAX_SOURCE_ROW_COUNT:
                 self._remaining_call_count = _MAX_CALL_COUNT
@@ -115,5 +115,10 @@ class InputSampler:
             )
         return {name: np.stack([row[name] for row in self._rows.values()]) for name in self._layout}
 
-    def clear_rows(self) -> None:
-        self._rows, self._layout, self.has_observed_training = {}, {}, False
+    def take_rows(self) -> Inputs | None:
+        """Like `get_rows`, but start a new sample. Return None before the next training."""
+        if not self._has_observed_training:
+            return None
+        rows = self.get_rows()
+        self._rows, self._layout, self._has_observed_training = {}, {}, False
+        return rows

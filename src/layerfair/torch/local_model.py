@@ -20,7 +20,6 @@ from layerfair.client import Model
 from layerfair.client.buffers import copy_weights
 from layerfair.client.file_checksums import CHECKSUM_PLACEHOLDER, verify_checksum, write_checksum
 from layerfair.client.local_model import TrainingCancelledError
-from layerfair.client.releases import Release
 from layerfair.client.staged_tensors import LOCAL_FILE_NAME, STAGED_FILE_NAME
 from layerfair.client.state import translate_write_errors
 from layerfair.client.update_builder import Arrays, UpdateBuilder
@@ -30,7 +29,7 @@ from layerfair.tensors import Weights, check_delta_layout
 from layerfair.tensors.deltas import DivergedUpdateError
 from layerfair.tensors.grouping import find_matches, match_names
 from layerfair.tensors.model_file import view_weights, write_model
-from layerfair.tensors.reference_file import Inputs, Reference
+from layerfair.tensors.reference_file import Inputs
 from layerfair.torch.input_sampler import InputSampler
 from layerfair.torch.merged_tensors import find_rounded_names
 from layerfair.torch.modes import (
@@ -46,7 +45,6 @@ from layerfair.torch.recorder import (
     has_any_parameter,
     has_private_parameter,
 )
-from layerfair.torch.references import build_module_reference
 from layerfair.torch.state_dict import (
     convert_to_array,
     find_parameters,
@@ -373,18 +371,8 @@ class TorchModel:
     def commit_training(self) -> None:
         self._local_weights = self.state.get_local_weights()
 
-    def build_reference(self, release: Release, is_classifier: bool) -> Reference | None:
-        if self.sampler is None or not self.sampler.has_observed_training:
-            return None
-        rows, weights = self.sampler.get_rows(), dict(release.published_weights)
-        reference = self.run_release(rows, weights, release.number, is_classifier)
-        self.sampler.clear_rows()
-        return reference
-
-    def run_release(
-        self, rows: Inputs, weights: Arrays, release_number: int, is_classifier: bool
-    ) -> Reference:
-        return build_module_reference(self.state, rows, weights, release_number, is_classifier)
+    def take_training_rows(self) -> Inputs | None:
+        return self.sampler.take_rows() if self.sampler else None
 
     def has_privacy_budget(self) -> bool:
         return self._has_private_step or has_private_parameter(self.state.module.parameters())

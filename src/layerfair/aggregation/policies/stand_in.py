@@ -33,13 +33,27 @@ def request_stand_in(settings: AggregationSettings, state: AggregatorState) -> S
     # A reference stays accurate for much longer than a stored update does.
     half_life = settings.max_history_age
     weights, present_ids = {}, []
-    for member_id, stored in sorted(state.history.updates.items()):
-        age = state.version - stored.base_version
+    for member_id, version in sorted(_get_last_versions(state).items()):
+        age = state.version - version
         if age <= settings.staleness_half_life:
-            present_ids.append(member_id)
+            present_ids += [member_id] * (member_id in state.history.updates)
         elif settings.strategy != "average" and compute_decay_weight(settings, age):
             weights[member_id] = 0.5 ** (age / half_life)
-    return StandInRequest(state.version, weights, tuple(present_ids))
+    outlier_limit = compute_outlier_limit(len(weights) + len(present_ids))
+    return StandInRequest(state.version, weights, tuple(present_ids), outlier_limit)
+
+
+def _get_last_versions(state: AggregatorState) -> dict[str, int]:
+    """Return the base version of each member's last update, or else that of its last loss.
+
+    A restore drops stored updates, and a member that has left cannot send another. An outlier has
+    neither a stored update nor a norm.
+    """
+    versions = {
+        member_id: state.losses[member_id].version
+        for member_id in state.losses.keys() & state.norms.update_norms.keys()
+    }
+    return versions | {key: stored.base_version for key, stored in state.history.updates.items()}
 
 
 def admit_stand_in(
@@ -55,7 +69,7 @@ def admit_stand_in(
         or not 0 <= state.version - summary.base_version <= settings.staleness_half_life
         or state.lineage.is_discarded(summary.base_version)
         # The row still holds the influence of a member that has been removed since.
-        or not state.history.updates.keys() >= set(summary.member_ids)
+        or not _get_last_versions(state).keys() >= set(summary.member_ids)
     ):
         return None
     overdue_ids = request_stand_in(settings, state).overdue_weights.keys() - live_ids
@@ -74,23 +88,23 @@ def weight_stand_in(
     """Return the stand-in's clipped norm, priority and decay weight.
 
     Each of its members adds the part of its `member_priorities` that its stored update has lost to
-    staleness. `priorities` are the rows' final ones.
+    staleness, or 1 if a restore has dropped that update. `priorities` are the rows' final ones.
     """
     if plan.stand_in is None:
         return 0.0, 0.0, 0.0
     overdue_weights = request_stand_in(plan.settings, plan.state).overdue_weights
     row_indexes = {row.member_id: index for index, row in enumerate(plan.rows)}
-    indexes = [row_indexes[member_id] for member_id in plan.stand_in.member_ids]
+    indexes = [row_indexes.get(member_id, -1) for member_id in plan.stand_in.member_ids]
     weights = np.array([overdue_weights[member_id] for member_id in plan.stand_in.member_ids])
     staleness = 0.5 ** (rows.ages / plan.settings.staleness_half_life)
-    shares = weights * (1 - staleness[indexes]) * (staleness @ rows.is_stand_in)
+    shares = weights * (1 - np.append(staleness, 0)[indexes]) * (staleness @ rows.is_stand_in)
     # A longer stand-in can overshoot until units of the model are inactive.
     max_norm = MAX_WEIGHTED_NORM_RATIO * get_lower_median(clipped_norms[is_live])
     norm = min(float(clipped_norms @ rows.is_stand_in), max_norm)
     # A false loss gains a member as little here as with a live update of the same norm.
     norms = np.append(np.full(len(indexes), norm), clipped_norms[is_live])
     limited = limit_influences(
-        np.append(shares * member_priorities[indexes], priorities[is_live]),
+        np.append(shares * np.append(member_priorities, 1)[indexes], priorities[is_live]),
         norms,
         norms,
         compute_outlier_limit(int(is_live.sum())),

@@ -16,7 +16,7 @@ from layerfair.errors import (
 from layerfair.protocol.credentials import CredentialRole
 from layerfair.protocol.kit import hash_credential
 from layerfair.protocol.models import remove_model_prefix
-from layerfair.protocol.stand_in_tasks import REFERENCES_PATH, RESULT_PATH, TASK_PATH
+from layerfair.protocol.stand_in_tasks import REFERENCES_PATH, RESULT_PATH, TARGETS_PATH, TASK_PATH
 from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.final_seal import FinalSealError
 from layerfair.rounds.members import Caller, authenticate
@@ -64,6 +64,8 @@ _RESTRICTED_ROUTES: dict[CredentialRole, set[str]] = {
         "GET /v1/status",
         "GET /v1/model",
         f"GET {TASK_PATH}",
+        "GET /v1/release",
+        f"PUT {TARGETS_PATH}",
         f"POST {REFERENCES_PATH}",
         f"PUT {RESULT_PATH}",
     },

@@ -19,6 +19,7 @@ from layerfair.protocol.stand_in_tasks import (
     REFERENCES_PATH,
     RESULT_PATH,
     RESULT_SIZE_HEADER,
+    TARGETS_PATH,
     TASK_PATH,
     UPDATE_PATH,
 )
@@ -481,8 +482,8 @@ _ADMINISTRATOR_OPERATIONS = (
 _STAND_IN_OPERATIONS = (
     Operation(
         "PUT /v1/reference", "putReference", "member",
-        "Send input quantiles and a release's outputs, for a stand-in during a long absence",
-        _NO_CONTENT, ["invalid_update", "conflict", "length_required", "insufficient_storage"],
+        "Send input quantiles, for a stand-in during a long absence",
+        _NO_CONTENT, ["invalid_update", "length_required", "insufficient_storage"],
         body=_BINARY,
     ),
     Operation(
@@ -502,11 +503,23 @@ _STAND_IN_OPERATIONS = (
     ),
     Operation(
         f"POST {REFERENCES_PATH}", "listReferences", "administrator",
-        "Get the files of those of the members that have a reference, in base64",
-        {200: _as_json(create_object({"references": create_map(STRING)}))},
+        "Get the references and targets that the members have, in base64",
+        {200: _as_json(create_object(
+            {"references": create_map(STRING), "targets": create_map(STRING)}
+        ))},
         body=_as_json(create_object(
             {"member_ids": create_array(STRING) | {"minItems": 1, "maxItems": MAX_REFERENCE_COUNT}}
         )),
+    ),
+    Operation(
+        f"PUT {TARGETS_PATH}", "putStandInTargets", "administrator",
+        "Send the current release's outputs on the rows of a member's reference",
+        _NO_CONTENT, ["invalid_update", "conflict", "length_required", "insufficient_storage"],
+        [
+            Parameter("query", name, STRING, "As in the task.", True)
+            for name in ("member_id", "reference_id", "release_digest")
+        ],
+        _BINARY,
     ),
     Operation(
         f"GET {UPDATE_PATH}", "getStandInUpdate", "administrator",

@@ -14,6 +14,7 @@ from layerfair.protocol.stand_in_tasks import (
     REFERENCES_PATH,
     RESULT_PATH,
     RESULT_SIZE_HEADER,
+    TARGETS_PATH,
     TASK_PATH,
     UPDATE_PATH,
     StandInResult,
@@ -22,13 +23,14 @@ from layerfair.server import stand_in_store
 from layerfair.server.api.access import CALLER, get_member_id
 from layerfair.server.api.parsing import parse_integer, parse_seconds, read_body, read_json_object
 from layerfair.server.api.served_model import get_model_context
-from layerfair.server.references import delete_reference, store_reference
+from layerfair.server.references import delete_reference, store_reference, store_targets
 from layerfair.tensors.reference_file import MAX_REFERENCE_BYTES
 from layerfair.tensors.update_file import get_max_file_size
 
 # Below the time after which a client takes a silent connection for a dropped one.
 MAX_TASK_WAIT_SECONDS = 8
 _MAX_RESULT_BYTES = 16 << 20
+_TARGETS_PARAMETERS = ("member_id", "reference_id", "release_digest")
 routes = web.RouteTableDef()
 
 
@@ -71,8 +73,24 @@ async def list_references(request: web.Request) -> web.Response:
             f"member_ids must be 1 to {MAX_REFERENCE_COUNT} IDs, received {member_ids!r:.80}",
         )
     contents = await stand_in_store.read_references(get_model_context(request), member_ids)
-    files = {key: base64.b64encode(content).decode() for key, content in contents.items()}
-    return web.json_response({"references": files})
+    references, targets = (
+        {key: base64.b64encode(content).decode() for key, content in files.items()}
+        for files in contents
+    )
+    return web.json_response({"references": references, "targets": targets})
+
+
+@routes.put(TARGETS_PATH)
+async def put_targets(request: web.Request) -> web.Response:
+    values = [request.query.get(name, "") for name in _TARGETS_PARAMETERS]
+    if not all(value and value.isprintable() for value in values):
+        raise RequestError(
+            "invalid_request", f"expected {_TARGETS_PARAMETERS}, received {values!r:.200}"
+        )
+    member_id, reference_id, digest = values
+    content = await read_body(request, MAX_REFERENCE_BYTES)
+    await store_targets(get_model_context(request), member_id, reference_id, digest, content)
+    return web.Response(status=204, headers={SAVED_HEADER: "true"})
 
 
 @routes.get(UPDATE_PATH, allow_head=False)

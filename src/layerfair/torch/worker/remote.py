@@ -5,10 +5,11 @@ import json
 import logging
 import math
 from collections.abc import Mapping
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from os import PathLike
 from threading import Event
 from typing import Any
+from urllib.parse import urlencode
 
 from torch import nn
 
@@ -20,6 +21,7 @@ from layerfair.protocol.stand_in_tasks import (
     REFERENCES_PATH,
     RESULT_PATH,
     RESULT_SIZE_HEADER,
+    TARGETS_PATH,
     TASK_PATH,
     StandInTask,
 )
@@ -67,11 +69,11 @@ def run_worker(
 def _parse_task(document: Mapping[str, Any]) -> StandInTask:
     request = document["request"]
     return StandInTask(
-        StandInRequest(
-            request["version"], request["overdue_weights"], tuple(request["present_member_ids"])
-        ),
+        StandInRequest(**request | {"present_member_ids": tuple(request["present_member_ids"])}),
         document["digest"],
         document["reference_ids"],
+        document["target_ids"],
+        document["release_digest"],
         document["revocation_token"],
     )
 
@@ -90,20 +92,38 @@ def _check_model(client: Client, module: nn.Module | None) -> None:
 def _complete_task(client: Client, solver: TaskSolver, task: StandInTask) -> None:
     for member_ids in solver.list_outdated_batches(task):
         response = client.transport.request_json(
-            "POST", REFERENCES_PATH, body={"member_ids": member_ids}, required_keys=["references"]
+            "POST",
+            REFERENCES_PATH,
+            body={"member_ids": member_ids},
+            required_keys=["references", "targets"],
         )
-        files = response["references"].items()
-        solver.add_references(task, {key: base64.b64decode(text) for key, text in files})
+        references, targets = (
+            {key: base64.b64decode(text) for key, text in response[name].items()}
+            for name in ("references", "targets")
+        )
+        solver.add_files(task, references, targets)
     model = client.fetch_model()
     if (model.version, model.digest) != (task.request.version, task.digest):
         return
+    if solver.select_members(task):
+        if (release := client.fetch_release()) is None or release.digest != task.release_digest:
+            return
+        files = solver.add_targets(replace(model, published_weights=release.published_weights))
+        for member_id, file in files.items():
+            query = {"member_id": member_id, "reference_id": task.reference_ids[member_id]}
+            query["release_digest"] = release.digest
+            _send_file(client, f"{TARGETS_PATH}?{urlencode(query)}", file)
     result, content = solver.solve_task(task, model)
     document = json.dumps(asdict(result)).encode()
+    _send_file(client, RESULT_PATH, document + content, {RESULT_SIZE_HEADER: str(len(document))})
+
+
+def _send_file(
+    client: Client, path: str, content: bytes, headers: Mapping[str, str] | None = None
+) -> None:
     try:
-        client.transport.send_change(
-            "PUT", RESULT_PATH, document + content, {RESULT_SIZE_HEADER: str(len(document))}
-        )
+        client.transport.send_change("PUT", path, content, headers)
     except ApiError as error:
         if error.code != "conflict":
             raise
-        logger.info("version %d: the result was refused: %s", model.version, error)
+        logger.info("PUT %s was refused as outdated: %s", path, error)

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Mapping
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -15,7 +16,9 @@ from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.protocol.stand_in_tasks import MAX_REFERENCE_COUNT, StandInResult, StandInTask
 from layerfair.tensors.gradients import Delta
 from layerfair.tensors.reference_file import Reference, decode_reference
-from layerfair.tensors.stand_in import compute_stand_in
+from layerfair.tensors.stand_in import Forward, compute_missing_targets, compute_stand_in
+from layerfair.tensors.stand_in_selection import select_members
+from layerfair.tensors.stand_in_targets import Targets, decode_targets, encode_targets
 from layerfair.torch.worker.forward import open_module_forward, open_program_forward
 
 logger = logging.getLogger("layerfair.worker")
@@ -23,53 +26,73 @@ logger = logging.getLogger("layerfair.worker")
 
 @dataclass
 class TaskSolver:
-    """Keeps the references between tasks. Without `module`, it runs the model's program."""
+    """Keeps the members' files between tasks. Without `module`, it runs the model's program.
+
+    For each task, call the public methods in the order of their definitions.
+    """
 
     module: nn.Module | None = None
     _references: dict[str, Reference] = field(default_factory=dict)
-    _reference_ids: dict[str, str] = field(default_factory=dict)
-    _failed_ids: set[str] = field(default_factory=set)
+    _targets: dict[str, Targets] = field(default_factory=dict)
+    # By member, `_get_file_ids` of the task for which its files were read.
+    _file_ids: dict[str, tuple[str | None, ...]] = field(default_factory=dict)
+    _selected_ids: list[str] = field(default_factory=list)
+    _failures: dict[str, str] = field(default_factory=dict)
+    _logged_ids: set[str] = field(default_factory=set)
 
     def list_outdated_batches(self, task: StandInTask) -> list[list[str]]:
-        """Return the members whose references must be passed to `add_references`."""
-        member_ids = [
-            member_id
-            for member_id, reference_id in task.reference_ids.items()
-            if self._reference_ids.get(member_id) != reference_id
-        ]
+        """Drop outdated files, and return the members whose files `add_files` needs."""
+        for member_id in list(self._references):
+            if self._file_ids.get(member_id) != _get_file_ids(task, member_id):
+                for files in (self._references, self._targets, self._file_ids):
+                    files.pop(member_id, None)
+        member_ids = [key for key in task.reference_ids if key not in self._references]
         starts = range(0, len(member_ids), MAX_REFERENCE_COUNT)
         return [member_ids[start : start + MAX_REFERENCE_COUNT] for start in starts]
 
-    def add_references(self, task: StandInTask, contents: Mapping[str, bytes]) -> None:
-        for member_id, content in contents.items():
+    def add_files(
+        self, task: StandInTask, references: Mapping[str, bytes], targets: Mapping[str, bytes]
+    ) -> None:
+        for member_id, content in references.items():
             try:
                 self._references[member_id] = decode_reference(content)
-                self._reference_ids[member_id] = task.reference_ids[member_id]
+                if member_id in targets:
+                    self._targets[member_id] = decode_targets(targets[member_id])
+                self._file_ids[member_id] = _get_file_ids(task, member_id)
             except InvalidUpdateError as error:
-                logger.warning("the reference of %r is ignored: %s", member_id, error)
+                logger.warning("a file of %r is ignored: %s", member_id, error)
+
+    def select_members(self, task: StandInTask) -> bool:
+        """Return whether a member needs targets, so that `add_targets` must follow."""
+        self._selected_ids, self._failures = select_members(task.request, self._references), {}
+        return task.release_digest is not None and not self._targets.keys() >= {*self._selected_ids}
+
+    def add_targets(self, release: Model) -> dict[str, bytes]:
+        """Compute the missing targets, and return their files for the servers."""
+        missing = {k: self._references[k] for k in self._selected_ids if k not in self._targets}
+        with self._open_forward(release) as forward:
+            targets, self._failures = compute_missing_targets(missing, forward)
+        self._targets |= targets
+        for member_id in targets:  # The next task reads what the servers have accepted.
+            self._file_ids.pop(member_id, None)
+        return {member_id: encode_targets(array) for member_id, array in targets.items()}
 
     def solve_task(self, task: StandInTask, model: Model) -> tuple[StandInResult, bytes]:
         """`model` is the task's version. The file is empty if no member gets a stand-in."""
-        self._reference_ids = dict(self._reference_ids.items() & task.reference_ids.items())
-        references = self._references = {key: self._references[key] for key in self._reference_ids}
-        with (
-            open_program_forward(model)
-            if self.module is None
-            else open_module_forward(self.module, model)
-        ) as forward:
-            stand_in = compute_stand_in(task.request, references, forward)
-        for member_id in sorted(stand_in.failures.keys() - self._failed_ids):
-            logger.warning("%r has no stand-in: %.500s", member_id, stand_in.failures[member_id])
-        self._failed_ids = set(stand_in.failures)
-        missing_ids = task.request.overdue_weights.keys() & task.reference_ids.keys()
-        missing_ids.difference_update(stand_in.summary.member_ids)
-        failed_ids = (missing_ids - references.keys()) | stand_in.failures.keys()
+        targets = {key: self._targets[key] for key in self._selected_ids if key in self._targets}
+        with self._open_forward(model) as forward:
+            stand_in = compute_stand_in(task.request, self._references, targets, forward)
+        failures = self._failures | stand_in.failures
+        for member_id in sorted(failures.keys() - self._logged_ids):
+            logger.warning("%r has no stand-in: %.500s", member_id, failures[member_id])
+        self._logged_ids = set(failures)
+        overdue_ids = task.request.overdue_weights.keys() & task.reference_ids.keys()
         result = StandInResult(
             stand_in.summary,
             task.digest,
             task.revocation_token,
-            tuple(sorted(missing_ids - failed_ids)),
-            tuple(sorted(failed_ids)),
+            tuple(sorted((overdue_ids & self._references.keys()).difference(self._selected_ids))),
+            tuple(sorted((overdue_ids - self._references.keys()) | failures.keys())),
         )
         logger.info(
             "version %d: the stand-in represents %s",
@@ -86,3 +109,12 @@ class TaskSolver:
         }
         file = create_delta_file(model, Delta(changes), DEFAULT_UPLOAD_ENCODING)
         return result, b"".join(file.iterate_blocks())
+
+    def _open_forward(self, model: Model) -> AbstractContextManager[Forward]:
+        if self.module is None:
+            return open_program_forward(model)
+        return open_module_forward(self.module, model)
+
+
+def _get_file_ids(task: StandInTask, member_id: str) -> tuple[str | None, ...]:
+    return task.reference_ids.get(member_id), task.target_ids.get(member_id)

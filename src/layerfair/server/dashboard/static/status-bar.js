@@ -14,7 +14,8 @@ const MOVE_DESCRIPTIONS = {
 
 // "similar_member_attends" is not listed, because such a member needs no stand-in.
 const MISSING_STAND_IN_CAUSES = {
-  no_reference: "no reference was sent, or its release was rolled back",
+  no_reference: "no reference was sent",
+  no_release: "the model has no release yet",
   no_program: "no worker runs, and the model file has no program",
   no_pytorch: "no worker runs, and the coordinator lacks PyTorch",
   worker_late: "the worker has not finished in time",
