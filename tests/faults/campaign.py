@@ -14,6 +14,7 @@ import sys
 import time
 import traceback
 from dataclasses import asdict
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -44,6 +45,9 @@ def parse_arguments():
     parser.add_argument("--hold-seconds", type=float, default=30, help="for each topology")
     parser.add_argument("--sketched", action="store_true", help="as with hundreds of members")
     parser.add_argument("--merged", action="store_true", help="metadata, as with many members")
+    parser.add_argument(
+        "--stand-ins", action="store_true", help="with an absent member and a worker"
+    )
     parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -85,6 +89,8 @@ def inject_schedule(arguments, testbed, workload, models):
     deadline = time.monotonic() + (arguments.seconds or float("inf"))
     trials, failures = [], []
     workload.wait_for_rounds(3)
+    if arguments.stand_ins:
+        workload.wait_for_stand_in()
     for index, kind in enumerate(
         draw_schedule(kinds, arguments.faults or len(kinds), arguments.seed)
     ):
@@ -96,6 +102,8 @@ def inject_schedule(arguments, testbed, workload, models):
             with print_diagnosis_on_error(testbed):
                 run_trial(kind, scenarios[kind], trial)
                 models.wait_for_rounds()
+                if arguments.stand_ins:
+                    workload.wait_for_stand_in()
         except Exception:
             # The cluster's state is unknown, so another fault could exceed a minority.
             failures.append(f"fault {index} ({kind}): {traceback.format_exc()}")
@@ -121,9 +129,14 @@ def run_campaign(arguments):
         directory, arguments.servers, arguments.parameters, arguments.in_namespaces, training_count
     ) as testbed:
         *kits, _ = testbed.cluster.member_kits.values()  # Scenarios rotate the last credential.
+        create_workload = TrainingWorkload
+        if arguments.stand_ins:
+            from faults.stand_in_workload import StandInWorkload  # It needs PyTorch.
+
+            create_workload = partial(StandInWorkload, testbed.cluster.admin_kit)
         with (
             train_named_models(testbed, arguments.models, arguments.seed) as models,
-            TrainingWorkload(
+            create_workload(
                 kits, training_count, directory / "history", arguments.seed
             ) as workload,
         ):

@@ -40,6 +40,12 @@ def test_promises_hold_with_sketches_and_compiled_kernels(tmp_path):
     run_campaign(tmp_path, 3, 11, kinds, "--sketched", "--parameters", 600_000)
 
 
+def test_promises_hold_and_stand_ins_resume_with_an_absent_member(tmp_path):
+    pytest.importorskip("torch")
+    kinds = ["paused_coordinator", "empty_disk", "corrupt_fragments"]
+    run_campaign(tmp_path, 3, 13, kinds, "--stand-ins")
+
+
 def test_promises_hold_with_merged_metadata_requests(tmp_path):
     run_campaign(tmp_path, 3, 12, ["deposed_etcd_leader", "paused_control"], "--merged")
 

@@ -3,6 +3,7 @@
 import json
 import random
 from dataclasses import dataclass
+from typing import cast
 
 import numpy as np
 import safetensors.numpy
@@ -11,7 +12,12 @@ from xxhash import xxh3_128_digest
 
 from layerfair.client import Model
 from layerfair.client.delta_file import create_delta_file
-from layerfair.protocol.encodings import ALIASES_METADATA_KEY, MAX_DELTA_MAGNITUDE, Encoding
+from layerfair.protocol.encodings import (
+    ALIASES_METADATA_KEY,
+    ENCODING_METADATA_KEY,
+    MAX_DELTA_MAGNITUDE,
+    Encoding,
+)
 from layerfair.protocol.evaluation import MAX_LOSS, MAX_SAMPLE_COUNT
 from layerfair.protocol.primary_metric import resolve_metric_name
 from layerfair.protocol.release_headers import CandidateNotice
@@ -74,15 +80,7 @@ class Update:
 
     def create_decoded_delta(self) -> Weights:
         """Return the values that the servers must aggregate, with zeros for frozen tensors."""
-        sent, header = view_weights(np.frombuffer(self.encode_delta(), np.uint8))
-        aliases = json.loads(header.metadata.get(ALIASES_METADATA_KEY, "{}"))
-        delta = {}
-        for name, array in self.base.weights.items():
-            values = sent.get(aliases.get(name, name), np.zeros(array.shape, np.float32))
-            if values.dtype == np.uint8:
-                values = decode_values(values.ravel(), self.encoding, array.size)
-            delta[name] = values.reshape(array.shape)
-        return delta
+        return decode_delta(self.encode_delta(), self.base.weights)
 
     def has_other_values(self, other: "Update") -> bool:
         first, second = self.create_decoded_delta(), other.create_decoded_delta()
@@ -97,6 +95,20 @@ class Update:
             name: np.asarray(_normalize_change(change, self.seed) * self.magnitude, np.float32)
             for name, change in _create_changes(self.base, self.seed).items()
         }
+
+
+def decode_delta(content: bytes, base: Weights) -> Weights:
+    """Return the values of an update file, with zeros for the tensors of `base` that it omits."""
+    sent, header = view_weights(np.frombuffer(content, np.uint8))
+    aliases = json.loads(header.metadata.get(ALIASES_METADATA_KEY, "{}"))
+    delta = {}
+    for name, array in base.items():
+        values = sent.get(aliases.get(name, name), np.zeros(array.shape, np.float32))
+        if values.dtype == np.uint8:
+            encoding = cast(Encoding, header.metadata[ENCODING_METADATA_KEY])
+            values = decode_values(values.ravel(), encoding, array.size)
+        delta[name] = values.reshape(array.shape)
+    return delta
 
 
 def _create_changes(base: ReceivedModel, seed: int) -> Weights:

@@ -136,8 +136,11 @@ class History:
 
     def load_direction(self, version: int) -> Weights | None:
         """Return the direction in the step file of `version`, or None if no member received it."""
-        path = _get_step_path(self.directory, version)
-        return view_weights(np.fromfile(path, np.uint8))[0] if path.exists() else None
+        return _load_tensors(_get_step_path(self.directory, version))
+
+    def load_stand_in(self, base_version: int) -> Weights | None:
+        """Return the decoded stand-in update on `base_version`, or None if no worker sent one."""
+        return _load_tensors(_get_stand_in_path(self.directory, base_version))
 
 
 class HistoryWriter:
@@ -176,6 +179,10 @@ class HistoryWriter:
     def write_direction(self, version: int, direction: Weights) -> None:
         self._write_tensors(_get_step_path(self.directory, version), direction, {})
 
+    def write_stand_in(self, base_version: int, delta: Weights) -> None:
+        """A worker computes another one only if the servers have not stored the earlier one."""
+        write_model(delta, _get_stand_in_path(self.directory, base_version), {})
+
     def close(self) -> None:
         self._file.close()
 
@@ -208,6 +215,14 @@ def _parse_history(directory: Path, documents: Iterable[Document]) -> History:
     events = [Event(**record["event"]) for record in records if "event" in record]
     faults = [Fault(**record["fault"]) for record in records if "fault" in record]
     return History(directory, header, events, faults)
+
+
+def _load_tensors(path: Path) -> Weights | None:
+    return view_weights(np.fromfile(path, np.uint8))[0] if path.exists() else None
+
+
+def _get_stand_in_path(directory: Path, base_version: int) -> Path:
+    return directory / "steps" / f"stand-in-{base_version}.safetensors"
 
 
 def _get_step_path(directory: Path, version: int) -> Path:

@@ -17,7 +17,9 @@ from layerfair.aggregation import LayerReport
 from layerfair.in_process import AggregationResult, Encodings, FairAggregator, MemberUpdate, Release
 from layerfair.protocol.encodings import BIT_COUNTS
 from layerfair.protocol.evaluation import Evaluation
+from layerfair.protocol.stand_in import StandInSummary
 from layerfair.tensors import ModelSchema, Weights
+from layerfair.tensors.stand_in import StandIn
 from layerfair.verification.check_reports import list_aborted_member_ids
 from layerfair.verification.history import Document, History, ReceivedModel, Violation
 from layerfair.verification.steps import bound_rounding_errors, join_tensors, measure_step_error
@@ -91,7 +93,9 @@ def replay_rounds(history: History) -> ReplayResult:
                 published_direction=history.load_direction(round_count + 1),
             )
             release = _load_restored_release(history, report, aggregator)
-            result = _replay_round(aggregator, report, updates, release)
+            result = _replay_round(
+                aggregator, report, updates, release, _load_stand_in(history, report)
+            )
             replayed[result.version] = result.weights
             if not (
                 report["restored_release"]
@@ -150,6 +154,17 @@ def _load_restored_release(
     return Release(release["number"], release["version"], weights)
 
 
+def _load_stand_in(history: History, report: Document) -> StandIn | None:
+    if not (entry := report.get("stand_in")):
+        return None
+    summary = StandInSummary(entry["base_version"], tuple(entry["member_ids"]))
+    if (delta := history.load_stand_in(summary.base_version)) is None:
+        raise _ReplayError(
+            "replay.weights", f"round {report['version']} applies a stand-in that no worker sent"
+        )
+    return StandIn(summary, delta, encoding="float32")
+
+
 def _rebuild_update(
     trace: UpdateTrace | None, load_model: Callable[[int], ReceivedModel]
 ) -> MemberUpdate:
@@ -166,15 +181,11 @@ def _replay_round(
     report: Document,
     updates: list[MemberUpdate],
     release: Release | None,
+    stand_in: StandIn | None,
 ) -> AggregationResult:
     aggregator.settings = replace(
         aggregator.settings, strategy=report["strategy"], **report["policy_settings"]
     )
-    if report.get("stand_in"):
-        raise _ReplayError(
-            "replay.weights",
-            f"round {report['version']} applies a stand-in, but no member has sent a reference",
-        )
     result = aggregator.aggregate(
         updates,
         {member_id: Evaluation(**values) for member_id, values in report["evaluations"].items()},
@@ -184,6 +195,7 @@ def _replay_round(
         removed_member_ids=report["removed_member_ids"],
         dropped_member_ids=report.get("dropped_member_ids", ()),
         is_direction_dropped=report.get("is_direction_dropped", False),
+        stand_in=stand_in,
     )
     rejected_ids = {entry["member_id"] for entry in report["rejected_updates"]}
     rejected_ids -= list_aborted_member_ids(report)
