@@ -29,7 +29,7 @@ def test_counters_give_the_published_outputs_of_splitmix64():
 @pytest.mark.parametrize("dtype", [np.float64, ml_dtypes.bfloat16, np.int64, np.int8, np.bool_])
 def test_decoded_reference_draws_the_same_rows(dtype):
     rows = {"b": (3 * draw_normal(500, 2, 2)).round().astype(dtype), "a": draw_normal(500)}
-    reference, row_indexes = build_reference(rows, "values"), np.array([1023, 0, 5])
+    reference, row_indexes = build_reference(rows, "values"), np.array([2047, 0, 5])
     decoded = decode_reference(encode_reference(reference))
     inputs = decoded.draw_rows(7, row_indexes)
     assert (inputs["b"].dtype, inputs["b"].shape, inputs["a"].shape) == (dtype, (3, 2, 2), (3,))
@@ -40,8 +40,7 @@ def test_decoded_reference_draws_the_same_rows(dtype):
 def test_drawn_columns_are_independent_and_keep_their_distributions():
     rows = {"x": draw_normal(1000, 3) * [1, 2, 3] + [5, 0, -5]}
     reference = build_reference(rows, "values")
-    # These are as many rows as two members' targets have.
-    drawn = np.vstack([reference.draw_rows(seed, np.arange(MAX_ROW_COUNT))["x"] for seed in (0, 1)])
+    drawn = reference.draw_rows(0, np.arange(MAX_ROW_COUNT))["x"]
     np.testing.assert_allclose(drawn.mean(axis=0), rows["x"].mean(axis=0), atol=0.2)
     np.testing.assert_allclose(drawn.std(axis=0), rows["x"].std(axis=0), rtol=0.05)
     np.testing.assert_allclose(np.corrcoef(drawn.T), np.eye(3), atol=0.07)

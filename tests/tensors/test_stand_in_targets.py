@@ -45,8 +45,8 @@ def test_unusable_outputs_give_no_targets(outputs, message):
     [
         ({"outputs": np.zeros(128, np.float32)}, "expected the tensor targets"),
         ({"targets": np.zeros(128)}, "must be float32"),
-        ({"targets": np.zeros(127, np.float32)}, "128 to 1024 nonempty rows"),
-        ({"targets": np.zeros((), np.float32)}, "128 to 1024 nonempty rows"),
+        ({"targets": np.zeros(127, np.float32)}, "128 to 2048 nonempty rows"),
+        ({"targets": np.zeros((), np.float32)}, "128 to 2048 nonempty rows"),
         ({"targets": np.full(128, np.nan, np.float32)}, "must be finite"),
     ],
 )

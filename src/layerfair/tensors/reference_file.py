@@ -24,7 +24,7 @@ OutputKind = Literal["logits", "values"]
 
 MAX_REFERENCE_BYTES = 2**20
 MIN_ROW_COUNT = 128
-MAX_ROW_COUNT = 1024
+MAX_ROW_COUNT = 2048
 MIN_SOURCE_ROW_COUNT = MIN_BIN_SIZE * QUANTILE_COUNT
 # More real rows than this do not improve the quantiles.
 MAX_SOURCE_ROW_COUNT = 1000
