@@ -38,6 +38,9 @@ _RUN_BLOCKS = 32
 _MAX_SKETCH_WIDTH = 1 << 15
 _ODD_START = _MAX_SKETCH_WIDTH + 9 * _PAIR_COUNT
 _SQUARES_START = 2 * _ODD_START
+_MANTISSA_BITS, _EXPONENT_BIAS = 23, 127
+_SKETCH_CODE_BITS = 15  # Without the sign.
+_MAX_SKETCH_CODE = np.int32(2**_SKETCH_CODE_BITS - 1)
 _RECORDS = "uint8[:, ::1], int64, int64"
 _MATRIX = "float32[:, ::1]"
 
@@ -246,6 +249,51 @@ def sketch_rows(
         if index >= 0:
             squared_norms[index] += square
         _fold_sketch(sums, width, out[out_rows[row], out_column:])
+
+
+@numba.njit(forceinline=True)
+def _get_power_of_two(exponent: int) -> Any:
+    return np.uint32(exponent + _EXPONENT_BIAS << _MANTISSA_BITS).view(np.float32)
+
+
+@_compile_kernel(f"int16[:, ::1], int64, int64, int64[::1], {_MATRIX}, int64")
+def encode_sketches(
+    records: NDArray[np.int16],
+    offset: int,
+    width: int,
+    rows: NDArray[np.int64],
+    block: Matrix,
+    column: int,
+) -> None:
+    """Write an exponent and `width` codes of each of `rows`, to its record from `offset` on."""
+    for index, row in enumerate(rows):
+        values, codes, bits = block[row, column:], records[index, offset + 1 :], np.int32(0)
+        for i in range(width):
+            bits = max(bits, np.int32(np.float32(values[i]).view(np.int32) & 0x7FFFFFFF))
+        exponent = max(1, (bits >> _MANTISSA_BITS) + 1 - _SKETCH_CODE_BITS) - _EXPONENT_BIAS
+        records[index, offset], factor = exponent, _get_power_of_two(-exponent)
+        for i in range(width):
+            code = np.int32(np.rint(values[i] * factor))
+            codes[i] = min(_MAX_SKETCH_CODE, max(-_MAX_SKETCH_CODE, code))
+        codes[width:] = 0
+
+
+@_compile_kernel(f"int16[:, ::1], int64, int64[::1], int64, int64[::1], {_MATRIX}, int64")
+def decode_sketches(
+    records: NDArray[np.int16],
+    offset: int,
+    indexes: NDArray[np.int64],
+    width: int,
+    rows: NDArray[np.int64],
+    block: Matrix,
+    column: int,
+) -> None:
+    """Invert `encode_sketches` for the records with these `indexes`."""
+    for index, row in zip(indexes, rows):  # noqa: B905
+        values, codes = block[row, column:], records[index, offset + 1 :]
+        factor = _get_power_of_two(records[index, offset])
+        for i in range(width):
+            values[i] = np.float32(codes[i]) * factor
 
 
 @numba.njit(forceinline=True, fastmath=False)

@@ -62,7 +62,12 @@ class GramMemory:
     """The servers of the latest job. Any other may lack `session`."""
 
     async def update_rows(
-        self, job: Job, row_ids: Sequence[str], sketch_widths: tuple[int, ...], max_row_count: int
+        self,
+        job: Job,
+        row_ids: Sequence[str],
+        sketch_widths: tuple[int, ...],
+        max_row_count: int,
+        is_closed: bool = False,
     ) -> messages.GramSession:
         """Compute only the entries that the servers lack. Rows are immutable objects."""
         server_count = job.control.table.server_count
@@ -78,7 +83,7 @@ class GramMemory:
             session = messages.GramSession(uuid.uuid4().hex, *layout)
             await self._resume_session(job, session)
         for layer_set in self._layer_sets:
-            await _extend_rows(job, session, layer_set, row_ids)
+            await _extend_rows(job, session, layer_set, row_ids, is_closed)
             row_ids = layer_set.summary.row_ids
         if len(self._layer_sets) > 1:
             held, recomputed = self._layer_sets
@@ -119,14 +124,20 @@ class GramMemory:
 
 
 async def _extend_rows(
-    job: Job, session: messages.GramSession, layer_set: _LayerSet, row_ids: Sequence[str]
+    job: Job,
+    session: messages.GramSession,
+    layer_set: _LayerSet,
+    row_ids: Sequence[str],
+    is_closed: bool,
 ) -> None:
     summary, layer_indexes, required_ids = layer_set.summary, layer_set.layer_indexes, set(row_ids)
     kept = tuple(i for i, row_id in enumerate(summary.row_ids) if row_id in required_ids)
     ordered_ids = tuple(dict.fromkeys([*(summary.row_ids[i] for i in kept), *row_ids]))
     for row_count in split_passes(len(kept), len(ordered_ids), len(layer_indexes)):
-        pass_ids = ordered_ids[:row_count]
-        request = messages.GramRequest(session, pass_ids, kept, job.owner_indexes, layer_indexes)
+        pass_ids, is_last = ordered_ids[:row_count], is_closed and row_count == len(ordered_ids)
+        request = messages.GramRequest(
+            session, pass_ids, kept, job.owner_indexes, layer_indexes, is_last
+        )
         await job.run_stage(messages.GRAM_PATH, request)
         responses = await job.run_stage(messages.REDUCE_PATH, session)
         parts = [safetensors.numpy.load(response)["summary"] for response in responses if response]

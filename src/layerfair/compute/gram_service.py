@@ -28,6 +28,7 @@ from layerfair.compute.gram_task import compute_gram_rows
 from layerfair.compute.growing_gram import GrowingGram, count_new_entries, sum_entries
 from layerfair.compute.messages import GramSession
 from layerfair.compute.row_objects import get_tile_layout, split_row_blocks
+from layerfair.compute.saved_sketches import SketchSlots, delete_sketches
 from layerfair.compute.tile_fetching import list_holders, save_absent_tiles
 from layerfair.compute.worker import WorkerPool
 from layerfair.errors import UnavailableError
@@ -84,6 +85,7 @@ class GramService:
         self._layers = list_layer_shapes(schema)
         self._state: _SessionState | None = None
         self._export_lock = asyncio.Lock()
+        self._sketch_slots: dict[str, int] = {}
         # The tile indexes and rows of the latest fetch. A pass fetches whatever is absent anyway.
         self._fetched: tuple[Sequence[int], set[str]] = ((), set())
         self._prefetch: asyncio.Task[None] | None = None
@@ -201,9 +203,13 @@ class GramService:
         state.partials, state.solve_request = {}, request
         row_count, frozen_indexes = _count_rows(state.totals), request.session.frozen_indexes
         partitions = partition_layers(self._layers, row_count, frozen_indexes)
-        return await self._run_solves(
-            state, [(indexes, None) for indexes in partitions if indexes.start in state.totals]
+        self._sketch_slots = {}
+        solves = [(indexes, None) for indexes in partitions if indexes.start in state.totals]
+        # Freeing their pages takes about as long as the solves, which leave most workers idle.
+        response, _ = await gather_or_cancel(
+            [self._run_solves(state, solves), self._pool.run(delete_sketches)]
         )
+        return response or b""
 
     async def replan_steps(self, request: messages.ReplanRequest) -> bytes:
         state = self._get_state(request.session)
@@ -221,10 +227,15 @@ class GramService:
         run_count = -(-pool.task_count // len(blocks))
         runs = split_share(self._schema, self._layout, share, widths, run_count)
         pairs = list(itertools.product(sorted(runs, key=len, reverse=True), blocks))
-        results = await gather_or_cancel(
-            pool.run(compute_gram_rows, kept_ids[rows], new_ids, rows == blocks[-1], widths, run)
-            for run, rows in pairs
-        )
+        slots = [self._sketch_slots.setdefault(i, len(self._sketch_slots)) for i in request.row_ids]
+
+        async def run_task(run: Sequence[int], rows: slice) -> dict[int, Entries]:
+            saved = SketchSlots(slots[rows] + slots[kept_count:], not request.is_last)
+            return await pool.run(
+                compute_gram_rows, kept_ids[rows], new_ids, rows == blocks[-1], widths, run, saved
+            )
+
+        results = await gather_or_cancel(itertools.starmap(run_task, pairs))
         entry_count = count_new_entries(kept_count, len(request.row_ids))
         partials: dict[int, Entries] = {}
         for (_, rows), result in zip(pairs, results, strict=True):

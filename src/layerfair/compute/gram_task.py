@@ -1,6 +1,8 @@
 """The worker task that computes new rows of the Gram matrices over some tiles."""
 
-from collections.abc import Mapping, Sequence
+import itertools
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import closing
 
 import numpy as np
 
@@ -9,7 +11,8 @@ from layerfair.aggregation.kernels import MAX_BLOCK_COLUMNS, widen_block
 from layerfair.aggregation.packed_matrix import Entries
 from layerfair.compute.growing_gram import narrow_entries
 from layerfair.compute.piece_rows import Matrix, RowGroup
-from layerfair.compute.tile_loader import TileLoader
+from layerfair.compute.saved_sketches import Indexes, SavedSketches, SketchColumns, SketchSlots
+from layerfair.compute.tile_loader import RowSubsets
 from layerfair.compute.worker import Worker
 from layerfair.tensors.quantization import get_encoded_size
 from layerfair.tensors.sketches import get_signs
@@ -37,11 +40,7 @@ class GramRows:
 
     def add_piece(self, piece: Piece, groups: Sequence[RowGroup]) -> None:
         if width := min(piece.size, self._sketch_width):
-            column = self._reserve_columns(width)
-            for group in groups:
-                group.write_sketches(
-                    get_signs(piece), width, self._squared_norms, self._block, column
-                )
+            self._write_sketches(piece, groups, self._reserve_columns(width))
             return
         column_count = _get_column_count(len(self._block), self._entries.shape[1])
         for start in range(0, piece.size, column_count):
@@ -49,6 +48,24 @@ class GramRows:
             column = self._reserve_columns(stop - start)
             for group in groups:
                 group.decode_columns(start, stop, self._block, column)
+
+    async def add_sketches(
+        self,
+        pieces: Sequence[Piece],
+        saved: SavedSketches,
+        load_groups: Callable[[Indexes, Piece], Awaitable[list[RowGroup]]],
+    ) -> None:
+        """Like `add_piece` for pieces of one tile, but load only the rows without saved sketches."""
+        width = _count_columns(pieces, self._sketch_width)
+        columns = SketchColumns(pieces[0].index, self._block, self._reserve_columns(width), width)
+        kept, new = np.split(np.arange(len(self._block)), [-self._entries.shape[1]])
+        absent, column = saved.load_rows(columns, kept), columns.start
+        rows = np.concatenate([absent, new])
+        for piece in pieces:
+            self._write_sketches(piece, await load_groups(rows, piece), column)
+            column += min(piece.size, self._sketch_width)
+        # Of the tasks that share the new rows, only the one with their pairs saves them.
+        saved.save_rows(columns, rows if len(self._squared_norms) else absent)
 
     def flush_block(self) -> None:
         block, self._column_count = self._block[:, : self._column_count], 0
@@ -71,11 +88,20 @@ class GramRows:
             parts += new[np.tri(new_count, dtype=np.bool_)], norms
         return narrow_entries(np.concatenate(parts))
 
+    def _write_sketches(self, piece: Piece, groups: Sequence[RowGroup], column: int) -> None:
+        signs, width = get_signs(piece), min(piece.size, self._sketch_width)
+        for group in groups:
+            group.write_sketches(signs, width, self._squared_norms, self._block, column)
+
     def _reserve_columns(self, count: int) -> int:
         if self._column_count + count > self._block.shape[1]:
             self.flush_block()
         self._column_count += count
         return self._column_count - count
+
+
+def _count_columns(pieces: Sequence[Piece], sketch_width: int) -> int:
+    return sum(min(piece.size, sketch_width) for piece in pieces)
 
 
 def _get_column_count(row_count: int, new_count: int) -> int:
@@ -96,28 +122,38 @@ async def compute_gram_rows(
     has_new_pairs: bool,
     sketch_widths: Mapping[int, int],
     tile_indexes: Sequence[int],
+    slots: SketchSlots,
 ) -> dict[int, Entries]:
     """Return `GramRows.pack_entries` for each layer in `sketch_widths`."""
     tiles, row_ids = worker.tiling.tiles, [*kept_ids, *new_ids]
-    last_pieces = {piece.tensor.layer_index: piece for i in tile_indexes for piece in tiles[i]}
-    max_width = max(sketch_widths.get(index, 0) for index in last_pieces)
+    runs = [
+        (index, list(pieces))
+        for tile_index in tile_indexes
+        for index, pieces in itertools.groupby(tiles[tile_index], lambda p: p.tensor.layer_index)
+        if index in sketch_widths
+    ]
+    last_runs = dict(runs)
+    max_width = max((_count_columns(pieces, sketch_widths[i]) for i, pieces in runs), default=0)
     value_count = len(row_ids) * get_block_width(len(row_ids), len(new_ids), max_width)
     memory = worker.reserve_buffer("columns", get_encoded_size(value_count, "float32"))
-    block = memory.view(np.float32).reshape(len(row_ids), -1)
+    block, all_rows = memory.view(np.float32).reshape(len(row_ids), -1), np.arange(len(row_ids))
+    # A tile with a piece of an exact layer is loaded for all rows anyway.
+    exact_tiles = {pieces[0].tile_index for index, pieces in runs if not sketch_widths[index]}
+    saved = worker.kernels and SavedSketches(worker, worker.kernels, row_ids, slots)
     grams: dict[int, GramRows] = {}
     entries, current = {}, None
-    with TileLoader(worker, row_ids, tile_indexes) as loader:
-        for tile_index in tile_indexes:
-            await loader.load_tile(tile_index)
-            for piece in (p for p in tiles[tile_index] if p.tensor.layer_index in sketch_widths):
-                if (index := piece.tensor.layer_index) not in grams:
-                    grams[index] = GramRows(
-                        block, len(new_ids), sketch_widths[index], has_new_pairs
-                    )
-                if current and current is not grams[index]:
-                    current.flush_block()
-                current = grams[index]
-                current.add_piece(piece, loader.list_groups(piece))
-                if piece is last_pieces[index]:
-                    entries[index], current = grams.pop(index).pack_entries(), None
+    with closing(RowSubsets(worker, row_ids, tile_indexes)) as subsets:
+        for index, pieces in runs:
+            if index not in grams:
+                grams[index] = GramRows(block, len(new_ids), sketch_widths[index], has_new_pairs)
+            if current and current is not grams[index]:
+                current.flush_block()
+            current = grams[index]
+            if saved and pieces[0].tile_index not in exact_tiles:
+                await current.add_sketches(pieces, saved, subsets.load_groups)
+            else:
+                for piece in pieces:
+                    current.add_piece(piece, await subsets.load_groups(all_rows, piece))
+            if pieces is last_runs[index]:
+                entries[index], current = grams.pop(index).pack_entries(), None
     return entries

@@ -64,6 +64,8 @@ class GramRequest:
     owner_indexes: tuple[int, ...]
     """The servers that read rows."""
     layer_indexes: tuple[int, ...]
+    is_last: bool = False
+    """Whether it completes the matrices of a closed round."""
 
 
 @dataclass(frozen=True)

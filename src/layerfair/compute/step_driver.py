@@ -31,7 +31,7 @@ async def solve_round(
     """Solve every layer, and sum it until its quantized direction conflicts with no update."""
     widths, failure_count = plan_sketch_widths(grams.schema, bit_counts, len(row_ids)), 0
     while True:
-        session = await grams.update_rows(job, row_ids, widths, len(row_ids))
+        session = await grams.update_rows(job, row_ids, widths, len(row_ids), is_closed=True)
         assessment = await _assess_round(job, grams, plan, row_ids)
         inputs = messages.SolveInputs(tuple(row_ids), plan, assessment, tuple(bit_counts))
         passes = RoundPasses(plan.settings.max_history_share)

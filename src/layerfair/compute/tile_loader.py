@@ -6,6 +6,8 @@ import os
 import resource
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from contextlib import ExitStack
+from dataclasses import replace
 from typing import Self
 
 import numpy as np
@@ -180,3 +182,33 @@ class TileLoader:
         tiles_by_row = dict.fromkeys(records, indexes if is_saved else indexes[:1])
         reader = await open_reader(worker.network, records)
         await fetch_tiles(worker, reader, tiles_by_row, receive_tiles)
+
+
+class RowSubsets:
+    """Loads ascending tiles for changing subsets of the rows. Only the latest subset stays open."""
+
+    def __init__(self, worker: Worker, row_ids: Sequence[str], tile_indexes: Sequence[int]) -> None:
+        self._worker = worker
+        self._row_ids = row_ids
+        self._tile_indexes = tile_indexes
+        self._stack = ExitStack()
+        self._loader: TileLoader | None = None
+        self._rows = np.empty(0, np.int64)
+        self._loaded_index: int | None = None
+
+    async def load_groups(self, rows: NDArray[np.int64], piece: Piece) -> list[RowGroup]:
+        """Return the piece of `rows`, with the row indexes of `row_ids`."""
+        if not (self._loader and np.array_equal(rows, self._rows)):
+            self._stack.close()
+            tile_indexes = [index for index in self._tile_indexes if index >= piece.tile_index]
+            loader = TileLoader(self._worker, [self._row_ids[row] for row in rows], tile_indexes)
+            self._loader, self._rows = self._stack.enter_context(loader), rows
+            self._loaded_index = None
+        if self._loaded_index != piece.tile_index:
+            await self._loader.load_tile(piece.tile_index)
+            self._loaded_index = piece.tile_index
+        groups = self._loader.list_groups(piece)
+        return [replace(group, row_indexes=rows[group.row_indexes]) for group in groups]
+
+    def close(self) -> None:
+        self._stack.close()

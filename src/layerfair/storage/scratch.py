@@ -44,6 +44,10 @@ class Scratch:
         return self.root / "decoded"
 
     @property
+    def sketches(self) -> Path:
+        return self._model_root / "sketches"
+
+    @property
     def jobs(self) -> Path:
         return self._model_root / "jobs"
 
@@ -54,14 +58,21 @@ class Scratch:
 
     @property
     def _directories(self) -> tuple[Path, ...]:
-        return (self.models.directory, self.uploads, self.finished_uploads, self.tiles, self.jobs)
+        return (
+            self.models.directory,
+            self.uploads,
+            self.finished_uploads,
+            self.tiles,
+            self.sketches,
+            self.jobs,
+        )
 
     def create_directories(self) -> None:
         for directory in (self.root, self._model_root, *self._directories):
             directory.mkdir(0o700, exist_ok=True)
 
     def delete_model_files(self) -> None:
-        for directory in (self.models.directory, self.finished_uploads, self.jobs):
+        for directory in (self.models.directory, self.finished_uploads, self.sketches, self.jobs):
             for path in list(directory.glob("*")):
                 path.unlink(missing_ok=True)
 
