@@ -1,11 +1,13 @@
 """The memory that this machine or container has."""
 
+import os
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
 
 _LIMIT_PATHS = ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes")
+_USAGE_PATHS = ("/sys/fs/cgroup/memory.current", "/sys/fs/cgroup/memory/memory.usage_in_bytes")
 
 
 def get_usable_memory_bytes() -> int:
@@ -15,3 +17,13 @@ def get_usable_memory_bytes() -> int:
         with suppress(OSError, ValueError):  # Without a limit, the file is missing or has "max".
             limits.append(int(Path(path).read_text()))
     return min(limits)
+
+
+def measure_unused_memory_share() -> float:
+    """Return the share that not even the page cache uses, of the machine or the container."""
+    shares = [os.sysconf("SC_AVPHYS_PAGES") / os.sysconf("SC_PHYS_PAGES")]
+    for limit_path, usage_path in zip(_LIMIT_PATHS, _USAGE_PATHS, strict=True):
+        with suppress(OSError, ValueError):
+            limit = int(Path(limit_path).read_text())
+            shares.append(1 - int(Path(usage_path).read_text()) / limit)
+    return min(shares)

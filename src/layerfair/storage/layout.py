@@ -4,7 +4,7 @@ A stripe is k consecutive chunks of the object. Its fragments 0 to k - 1 are tho
 rest are parity. A shard is a file with one fragment of every stripe, so any k distinct shards
 recover the object. Shard i < N is at home on server i, and rotates through the fragment indexes
 such that chunk c lies in shard c mod N. Shards from N on are extra parity for degraded writes.
-In a shard's file the chunks precede the parity, so that only the chunks occupy the page cache.
+In a shard's file the chunks precede the parity, so that the parity can leave the page cache.
 """
 
 import uuid

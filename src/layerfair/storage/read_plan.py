@@ -62,7 +62,7 @@ def choose_reads(
 def _choose_sources(
     layout: Layout, stripes: list[int], holders: list[Holder], count: int, sources: Sources
 ) -> dict[Holder, list[int]]:
-    """Choose `count` holders for each stripe. Prefer chunks: parity is read from the disk."""
+    """Choose `count` holders for each stripe. Prefer chunks: parity may be only on the disk."""
     last_resorts = sources.avoided_indexes | sources.unresponsive_indexes
 
     @cache

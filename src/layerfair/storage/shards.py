@@ -16,6 +16,7 @@ from pathlib import Path
 
 from layerfair._support.device_reads import DAMAGE_ERRORS, DeviceReader
 from layerfair._support.files import sync_path
+from layerfair._support.memory import measure_unused_memory_share
 from layerfair.storage.codec import Buffer, unwrap_record
 from layerfair.storage.layout import Layout, ObjectReference
 
@@ -27,6 +28,7 @@ _DROPPED_SECONDS = 60
 REPAIR_WRITER_PREFIX = "repair-"
 # Reading a shorter gap between records takes less time than another request to the disk.
 _MAX_GAP_BYTES = 128 * 1024
+_MIN_UNUSED_MEMORY_SHARE = 1 / 3
 
 ShardId = tuple[str, int]
 """An object ID and a shard index."""
@@ -125,8 +127,7 @@ class ShardStore:
                 or write.first_stripe // sync_stripe_count < stop_stripe // sync_stripe_count
             ):
                 os.fdatasync(file.fileno())
-                parity_offset = layout.get_parity_offset(shard_index)
-                os.posix_fadvise(file.fileno(), parity_offset, 0, os.POSIX_FADV_DONTNEED)
+                _evict_parity(file.fileno(), layout.get_parity_offset(shard_index), 0)
         if is_last:
             self._seal_shard(write)
 
@@ -195,8 +196,8 @@ class ShardStore:
                         os.preadv(file.fileno(), [records[offset]], offset)
                     if not unwrap_record(object_id, shard_index, stripe_index, records[offset]):
                         self.mark_damaged(object_id, shard_index)
-            for span in parity:  # It would evict chunks from the page cache.
-                os.posix_fadvise(file.fileno(), span.start, len(span), os.POSIX_FADV_DONTNEED)
+            for span in parity:
+                _evict_parity(file.fileno(), span.start, len(span))
 
     def scrub_records(
         self, reader: DeviceReader, reference: ObjectReference, shard_index: int, stripes: range
@@ -306,6 +307,12 @@ class ShardStore:
         """Return (directory, name) pairs. Building a path for each would dominate the cost."""
         directories = (self._sealed, self._incoming, self._damaged)
         return [(directory, name) for directory in directories for name in os.listdir(directory)]
+
+
+def _evict_parity(descriptor: int, offset: int, size: int) -> None:
+    """Chunks need the page cache more. Cached parity spares a recovery its reads from the disk."""
+    if measure_unused_memory_share() < _MIN_UNUSED_MEMORY_SHARE:
+        os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_DONTNEED)
 
 
 def _check_damage_error(error: OSError, object_id: str, shard_index: int) -> None:
