@@ -89,6 +89,7 @@ class GramService:
         # The tile indexes and rows of the latest fetch. A pass fetches whatever is absent anyway.
         self._fetched: tuple[Sequence[int], set[str]] = ((), set())
         self._prefetch: asyncio.Task[None] | None = None
+        self._prefetch_deadline = 0.0
 
     async def resume_session(self, session: GramSession) -> bytes:
         """Keep the matrices that `session` can use. Earlier sessions' requests fail from now on."""
@@ -121,8 +122,7 @@ class GramService:
         state.partials = await get_first_result(
             [self._compute_new_rows(request), state.raise_when_replaced()]
         )
-        self._cancel_prefetch()
-        self._prefetch = asyncio.create_task(self._prefetch_after_failure(request))
+        self._start_prefetch(request)
         return b""
 
     def is_using_saved_tiles(self) -> bool:
@@ -135,9 +135,15 @@ class GramService:
         if self._state:
             self._state.copies.cancel_updates()
 
+    def _start_prefetch(self, request: messages.GramRequest) -> None:
+        self._prefetch_deadline = time.monotonic() + _PREFETCH_WINDOW_SECONDS
+        if not self._prefetch or self._prefetch.done():
+            self._prefetch = asyncio.create_task(self._prefetch_after_failure(request))
+
     def _cancel_prefetch(self) -> None:
         if self._prefetch:
             self._prefetch.cancel()
+            self._prefetch = None
 
     async def get_partials(self, request: messages.PartialsRequest) -> bytes:
         partials = self._get_state(request.session).partials
@@ -218,6 +224,7 @@ class GramService:
     async def _compute_new_rows(self, request: messages.GramRequest) -> dict[int, Entries]:
         share = assign_chunks(self._layout, request.owner_indexes)[self._server_index]
         await self._fetch_substitutes(request.row_ids, share.substitute)
+        self._start_prefetch(request)
         kept_count, pool = len(request.kept_indexes), self._pool
         kept_ids, new_ids = request.row_ids[:kept_count], request.row_ids[kept_count:]
         if not new_ids:
@@ -254,10 +261,9 @@ class GramService:
         That attempt may first have to wait for an election. A further failure changes the tiles.
         """
         table, owners = self._control.table, request.owner_indexes
-        deadline = time.monotonic() + _PREFETCH_WINDOW_SECONDS
 
         async def wait_for_failure() -> None:
-            while all(map(table.is_up, owners)) and time.monotonic() < deadline:
+            while all(map(table.is_up, owners)) and time.monotonic() < self._prefetch_deadline:
                 await sleep_until_tick(_PREFETCH_POLL_SECONDS)
 
         async def fetch_share() -> None:
@@ -268,7 +274,7 @@ class GramService:
 
         await wait_for_failure()
         while table.majority_count <= len(up := tuple(filter(table.is_up, owners))) < len(owners):
-            owners, deadline = up, time.monotonic() + _PREFETCH_WINDOW_SECONDS
+            owners, self._prefetch_deadline = up, time.monotonic() + _PREFETCH_WINDOW_SECONDS
             await get_first_result([fetch_share(), wait_for_failure()])
 
     async def _fetch_substitutes(self, row_ids: Sequence[str], tile_indexes: Sequence[int]) -> None:
