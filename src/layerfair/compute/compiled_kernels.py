@@ -270,7 +270,7 @@ def encode_sketches(
         values, codes, bits = block[row, column:], records[index, offset + 1 :], np.int32(0)
         for i in range(width):
             bits = max(bits, np.int32(np.float32(values[i]).view(np.int32) & 0x7FFFFFFF))
-        exponent = max(1, (bits >> _MANTISSA_BITS) + 1 - _SKETCH_CODE_BITS) - _EXPONENT_BIAS
+        exponent = max(1, int(bits >> _MANTISSA_BITS) + 1 - _SKETCH_CODE_BITS) - _EXPONENT_BIAS
         records[index, offset], factor = exponent, _get_power_of_two(-exponent)
         for i in range(width):
             code = np.int32(np.rint(values[i] * factor))

@@ -55,7 +55,7 @@ class GramRows:
         saved: SavedSketches,
         load_groups: Callable[[Indexes, Piece], Awaitable[list[RowGroup]]],
     ) -> None:
-        """Like `add_piece` for pieces of one tile, but load only the rows without saved sketches."""
+        """Like `add_piece` for pieces of one tile, but load only rows without saved sketches."""
         width = _count_columns(pieces, self._sketch_width)
         columns = SketchColumns(pieces[0].index, self._block, self._reserve_columns(width), width)
         kept, new = np.split(np.arange(len(self._block)), [-self._entries.shape[1]])
