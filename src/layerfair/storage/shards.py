@@ -309,9 +309,15 @@ class ShardStore:
         return [(directory, name) for directory in directories for name in os.listdir(directory)]
 
 
+@lru_cache(maxsize=1)
+def _is_memory_scarce(second: int) -> bool:
+    """Measuring takes longer than reading a shard, so each `second` has one result."""
+    return measure_unused_memory_share() < _MIN_UNUSED_MEMORY_SHARE
+
+
 def _evict_parity(descriptor: int, offset: int, size: int) -> None:
     """Chunks need the page cache more. Cached parity spares a recovery its reads from the disk."""
-    if measure_unused_memory_share() < _MIN_UNUSED_MEMORY_SHARE:
+    if _is_memory_scarce(int(time.monotonic())):
         os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_DONTNEED)
 
 
