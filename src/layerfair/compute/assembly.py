@@ -220,17 +220,32 @@ async def assemble_part(
                 content = apply_record(record, direction, np.frombuffer(content, np.uint8)).data
             _write_new_pages(model_file, content)
 
-        for tensor, group in itertools.groupby(pieces, lambda piece: piece.tensor):
-            run, item_size = list(group), tensor.dtype.itemsize
+        for run in _list_adjacent_runs(pieces, part.piece_offsets):
             start = model_file.seek(part.piece_offsets[run[0].index])
-            content = base_model.read(start, start + (run[-1].stop - run[0].start) * item_size)
+            content = base_model.read(start, start + sum(map(_count_bytes, run)))
             for piece in run:
-                write_piece(piece, content[: piece.size * item_size])
-                content = content[piece.size * item_size :]
+                write_piece(piece, content[: _count_bytes(piece)])
+                content = content[_count_bytes(piece) :]
         for span in part.frozen_ranges:
             model_file.seek(span.start)
             _write_new_pages(model_file, base_model.read(span.start, span.stop))
     return _store_direction(worker, target, part.stripes, tiles) if part.stripes else {}
+
+
+def _count_bytes(piece: Piece) -> int:
+    return piece.size * piece.tensor.dtype.itemsize
+
+
+def _list_adjacent_runs(pieces: Sequence[Piece], offsets: Mapping[int, int]) -> list[list[Piece]]:
+    """Group the pieces that are adjacent in the model file, since a read verifies whole blocks."""
+    runs: list[list[Piece]] = []
+    stop = None
+    for piece in sorted(pieces, key=lambda piece: offsets[piece.index]):
+        if offsets[piece.index] != stop:
+            runs.append([])
+        runs[-1].append(piece)
+        stop = offsets[piece.index] + _count_bytes(piece)
+    return runs
 
 
 def _convert_payload(
