@@ -4,14 +4,24 @@ import asyncio
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from layerfair._support.serialization import decode_json
-from layerfair.compute import messages
+from layerfair.compute import assignment, messages
 from layerfair.compute.gram_copies import GramCopies, export_new_rows
+from layerfair.compute.gram_driver import GramMemory
+from layerfair.compute.gram_service import GramService
 from layerfair.compute.growing_gram import GrowingGram, count_new_entries
 from layerfair.errors import UnavailableError
+from layerfair.rpc import PeerTable
+from layerfair.tensors import build_schema
 
 SESSION = messages.GramSession("session", (0,), (0,), (), ((1,),))
+HANDLERS = {
+    messages.RESUME_PATH: GramService.resume_session,
+    messages.GRAM_PATH: GramService.compute_partials,
+    messages.REDUCE_PATH: GramService.reduce_partials,
+}
 
 
 async def test_copy_receives_only_the_rows_that_it_lacks():
@@ -37,3 +47,51 @@ async def test_copy_receives_only_the_rows_that_it_lacks():
             assert copies.matrices[0].row_ids == row_ids
             assert np.array_equal(copies.matrices[0].export_rows(), total.export_rows())
             copied_ids = set(row_ids)
+
+
+@pytest.mark.parametrize("failed_indexes", [(0,), (1, 3), (2, 4)])
+async def test_failure_after_the_last_pass_repeats_only_that_pass(monkeypatch, failed_indexes):
+    """One server reads all rows. Row "0" is dropped at the close."""
+    monkeypatch.setattr(assignment, "_MIN_COPIED_PRODUCTS", 0)
+    schema = build_schema({f"layer{index}.weight": np.zeros(2000, "f4") for index in range(10)})
+    values = np.random.default_rng(0).integers(-9, 9, (10, 9, 5)).astype(np.float32)
+    widths, new_counts = (0,) * 10, []
+
+    async def compute_new_rows(service, request):
+        kept, new = np.split([*map(int, request.row_ids)], [len(request.kept_indexes)])
+        new_counts.append(len(new))
+        pairs = values[:, new] @ values[:, new].mT
+        parts = values[:, kept] @ values[:, new].mT, pairs[:, *np.tril_indices(len(new))]
+        entries = np.hstack([parts[0].reshape(10, -1), parts[1], pairs.diagonal(0, 1, 2)])
+        return dict(enumerate(entries))
+
+    async def send_request(index, path, body):
+        if path == messages.COPY_PATH:
+            return await services[index].export_copies(decode_json(messages.CopyRequest, body))
+        return await services[index].get_partials(decode_json(messages.PartialsRequest, body))
+
+    async def run_job(grams, indexes, row_ids, is_closed):
+        async def run_stage(path, request):
+            return await asyncio.gather(*(HANDLERS[path](services[i], request) for i in indexes))
+
+        job = SimpleNamespace(
+            control=control, server_indexes=indexes, owner_indexes=indexes[:1], run_stage=run_stage
+        )
+        session = await grams.update_rows(job, row_ids, widths, 9, is_closed)
+        await asyncio.gather(*(task for s in services for task in s._state.copies._updates))
+        return session
+
+    monkeypatch.setattr(GramService, "_compute_new_rows", compute_new_rows)
+    control, grams = SimpleNamespace(table=PeerTable(5), request=send_request), GramMemory(schema)
+    services = [GramService(schema, index, control, None) for index in range(5)]
+    await run_job(grams, tuple(range(5)), "012345", is_closed=False)
+    await run_job(grams, tuple(range(5)), "12345678", is_closed=True)
+    new_counts.clear()
+    survivors = tuple(index for index in range(5) if index not in failed_indexes)
+    session = await run_job(grams := GramMemory(schema), survivors, "87654321", is_closed=True)
+    assert max(new_counts) == 3
+    expected = values[:, 1:] @ values[:, 1:].mT
+    assert np.array_equal(grams.get_summary("12345678"), expected.sum(axis=0))
+    for index, owner in enumerate(session.layer_owners):
+        matrix = services[owner]._state.totals[index].get_matrix("12345678")
+        assert np.array_equal(matrix, expected[index])

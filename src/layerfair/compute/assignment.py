@@ -14,7 +14,7 @@ from layerfair.tensors import ModelSchema
 from layerfair.tensors.sketches import round_row_count
 from layerfair.tensors.tiles import get_tiling
 
-# Of the copies of Gram matrices on one server. A round's last rows are also copied after its close.
+# Of the copies of Gram matrices on one server.
 _MAX_COPY_BYTES = 128 << 20
 # Rows² x values of the mean layer. With fewer, a copy costs more than it is likely to save.
 _MIN_COPIED_PRODUCTS = 1e9

@@ -4,10 +4,9 @@ A copy follows its owner in the background. It may lag or be missing, which cost
 """
 
 import asyncio
-import itertools
 import logging
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from contextlib import suppress
 
 import safetensors.numpy
@@ -34,12 +33,6 @@ def export_new_rows(totals: Mapping[int, GrowingGram], request: messages.CopyReq
     )
 
 
-def _find_kept_indexes(held_ids: Sequence[str], row_ids: Sequence[str]) -> list[int]:
-    """Return the indexes in `held_ids` of the longest prefix of `row_ids` that it contains."""
-    index_by_id = dict(zip(held_ids, itertools.count()))
-    return [index_by_id[key] for key in itertools.takewhile(index_by_id.__contains__, row_ids)]
-
-
 class GramCopies:
     """One session's copies on one server. `matrices` omits those that are being changed."""
 
@@ -53,12 +46,15 @@ class GramCopies:
         self._updates: set[asyncio.Task[None]] = set()
 
     def start_update(self, request: messages.GramRequest) -> None:
-        """Fetch the rows of this pass, once the owners have summed them."""
+        """Fetch the rows of this pass, once the owners have summed them.
+
+        Copying a round's last rows would delay its publication by more than it is likely to save.
+        """
         session, layers_by_owner = request.session, defaultdict(list)
         for index in request.layer_indexes:
             if session.has_copy(index, self._server_index):
                 layers_by_owner[session.layer_owners[index]].append(index)
-        if layers_by_owner:
+        if layers_by_owner and not request.is_last:
             self._updates.add(task := asyncio.create_task(self._update(request, layers_by_owner)))
             task.add_done_callback(self._updates.discard)
 
@@ -81,7 +77,7 @@ class GramCopies:
     ) -> None:
         row_ids = request.row_ids
         copies = {index: self.matrices.get(index) or GrowingGram() for index in layer_indexes}
-        kept = {i: _find_kept_indexes(copy.row_ids, row_ids) for i, copy in copies.items()}
+        kept = {i: copy.find_prefix(row_ids) for i, copy in copies.items()}
         kept_counts = {index: len(indexes) for index, indexes in kept.items()}
         body = encode_json(messages.CopyRequest(request.session, row_ids, kept_counts))
         response = await self._control.request(owner_index, messages.COPY_PATH, body)

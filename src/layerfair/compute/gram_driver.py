@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import uuid
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
@@ -82,14 +82,16 @@ class GramMemory:
         if not session or session != messages.GramSession(session.session_id, *layout):
             session = messages.GramSession(uuid.uuid4().hex, *layout)
             await self._resume_session(job, session)
+        first, *others = self._layer_sets
+        required_ids = set(row_ids)
+        kept_ids = [row_id for row_id in first.summary.row_ids if row_id in required_ids]
+        ordered_ids = tuple(dict.fromkeys([*kept_ids, *row_ids]))
         for layer_set in self._layer_sets:
-            await _extend_rows(job, session, layer_set, row_ids, is_closed)
-            row_ids = layer_set.summary.row_ids
-        if len(self._layer_sets) > 1:
-            held, recomputed = self._layer_sets
-            parts = [await asyncio.to_thread(s.summary.export_rows) for s in (held, recomputed)]
-            await asyncio.to_thread(held.summary.replace_rows, held.summary.row_ids, (), parts)
-            self._layer_sets = [_LayerSet(tuple(range(len(owners))), held.summary)]
+            await _extend_rows(job, session, layer_set, ordered_ids, is_closed)
+        if others:
+            parts = [await asyncio.to_thread(s.summary.export_rows) for s in self._layer_sets]
+            await asyncio.to_thread(first.summary.replace_rows, ordered_ids, (), parts)
+            self._layer_sets = [_LayerSet(tuple(range(len(owners))), first.summary)]
         self.session = session
         return session
 
@@ -101,38 +103,37 @@ class GramMemory:
     async def _resume_session(self, job: Job, session: messages.GramSession) -> None:
         """Keep the matrices that outlasted a failure or an earlier coordinator."""
         responses = await job.run_stage(messages.RESUME_PATH, session)
-        parts = list(map(safetensors.numpy.load, responses))
-        holdings = [decode_json(messages.HeldLayers, part["held"].tobytes()) for part in parts]
-        # A pass that failed may have extended only some servers' matrices.
-        entry_counts: Counter[tuple[str, ...]] = Counter()
-        for held in holdings:
-            entry_counts[held.row_ids] += len(held.layer_indexes) * len(held.row_ids) ** 2
-        row_ids = entry_counts.most_common(1)[0][0]
-        selected = [index for index, held in enumerate(holdings) if held.row_ids == row_ids]
-        resumed = _LayerSet(tuple(sorted(i for k in selected for i in holdings[k].layer_indexes)))
-        missing = set(range(len(session.layer_owners))).difference(resumed.layer_indexes)
-        layer_sets = (resumed, _LayerSet(tuple(sorted(missing))))
-        self._layer_sets = [layer_set for layer_set in layer_sets if layer_set.layer_indexes]
-        if resumed.layer_indexes:
-            summaries = [parts[index]["summary"] for index in selected]
-            await asyncio.to_thread(resumed.summary.replace_rows, row_ids, (), summaries)
+        # A copy may lag, and a pass that failed may have extended only some servers' matrices.
+        layers_by_rows: dict[tuple[str, ...], list[int]] = defaultdict(list)
+        summaries = defaultdict(list)
+        for part in map(safetensors.numpy.load, responses):
+            holdings = decode_json(list[messages.HeldLayers], part["held"].tobytes())
+            for index, held in enumerate(holdings):
+                layers_by_rows[held.row_ids] += held.layer_indexes
+                summaries[held.row_ids].append(part[str(index)])
+        self._layer_sets, missing = [], set(range(len(session.layer_owners)))
+        for row_ids in sorted(layers_by_rows, key=len, reverse=True):
+            self._layer_sets.append(resumed := _LayerSet(tuple(sorted(layers_by_rows[row_ids]))))
+            missing.difference_update(resumed.layer_indexes)
+            await asyncio.to_thread(resumed.summary.replace_rows, row_ids, (), summaries[row_ids])
             logger.info(
                 "resumed Gram matrices of %s in %s",
                 format_count(len(row_ids), "row"),
                 format_count(len(resumed.layer_indexes), "layer"),
             )
+        if missing or not self._layer_sets:
+            self._layer_sets.append(_LayerSet(tuple(sorted(missing))))
 
 
 async def _extend_rows(
     job: Job,
     session: messages.GramSession,
     layer_set: _LayerSet,
-    row_ids: Sequence[str],
+    ordered_ids: tuple[str, ...],
     is_closed: bool,
 ) -> None:
-    summary, layer_indexes, required_ids = layer_set.summary, layer_set.layer_indexes, set(row_ids)
-    kept = tuple(i for i, row_id in enumerate(summary.row_ids) if row_id in required_ids)
-    ordered_ids = tuple(dict.fromkeys([*(summary.row_ids[i] for i in kept), *row_ids]))
+    summary, layer_indexes = layer_set.summary, layer_set.layer_indexes
+    kept = tuple(summary.find_prefix(ordered_ids))
     for row_count in split_passes(len(kept), len(ordered_ids), len(layer_indexes)):
         pass_ids, is_last = ordered_ids[:row_count], is_closed and row_count == len(ordered_ids)
         request = messages.GramRequest(

@@ -8,6 +8,7 @@ Nothing here is agreed state: any coordinator may resume a session, and losing a
 import asyncio
 import itertools
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -104,14 +105,8 @@ class GramService:
             }
         copies = {i: matrix for i, matrix in matrices.items() if session.has_copy(i, own_index)}
         totals = {i: item for i, item in matrices.items() if session.layer_owners[i] == own_index}
-        # A copy may lag behind the matrices that this server already owned.
-        owned = [total for i, total in totals.items() if previous and i in previous.totals]
-        row_ids = max((total.row_ids for total in owned or totals.values()), key=len, default=())
-        totals = {i: total for i, total in totals.items() if row_ids and total.row_ids == row_ids}
         self._state = _SessionState(session, totals, GramCopies(own_index, self._control, copies))
-        held = np.frombuffer(encode_json(messages.HeldLayers(row_ids, tuple(totals))), np.uint8)
-        summary = await asyncio.to_thread(self._export_summary, totals)
-        return safetensors.numpy.save({"held": held, "summary": summary})
+        return await asyncio.to_thread(self._describe_holdings, dict(totals))
 
     async def compute_partials(self, request: messages.GramRequest) -> bytes:
         """A later session cancels the remaining tasks, which would delay its own."""
@@ -320,6 +315,16 @@ class GramService:
     def _summarize_layers(self, rows: dict[int, Entries]) -> Entries:
         parts = [item for i, item in sorted(rows.items()) if not self._layers[i].is_buffer]
         return sum_entries(parts, max(map(len, rows.values()), default=0))
+
+    def _describe_holdings(self, totals: dict[int, GrowingGram]) -> bytes:
+        """Return a list of `HeldLayers`, and the summary of each by its index."""
+        groups: dict[tuple[str, ...], dict[int, GrowingGram]] = defaultdict(dict)
+        for index, total in totals.items():
+            if total.row_ids:
+                groups[total.row_ids][index] = total
+        held = [messages.HeldLayers(row_ids, tuple(group)) for row_ids, group in groups.items()]
+        summaries = {str(i): self._export_summary(g) for i, g in enumerate(groups.values())}
+        return safetensors.numpy.save(summaries | {"held": np.frombuffer(encode_json(held), "u1")})
 
     def _export_summary(self, totals: dict[int, GrowingGram]) -> Entries:
         """Like `_summarize_layers` for all rows, with one exported layer in memory at a time."""

@@ -101,6 +101,10 @@ class GrowingGram:
     def get_squared_norms(self, row_ids: Sequence[str]) -> FloatArray:
         return self._squared_norms[self._find_rows(row_ids)]
 
+    def find_prefix(self, row_ids: Sequence[str]) -> list[int]:
+        """Return this matrix's indexes of the longest prefix of `row_ids` that it has."""
+        return self._find_rows(list(itertools.takewhile(set(self.row_ids).__contains__, row_ids)))
+
     def export_rows(self, kept_count: int = 0) -> Entries:
         """Return the rows that follow the first `kept_count`, as new rows."""
         values = self._entries.values

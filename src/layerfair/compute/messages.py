@@ -47,7 +47,7 @@ class GramSession:
 
 @dataclass(frozen=True)
 class HeldLayers:
-    """The matrices that a server has kept for a new session."""
+    """Matrices with the same rows, which a server has kept for a new session."""
 
     row_ids: tuple[str, ...]
     layer_indexes: tuple[int, ...]
