@@ -11,7 +11,7 @@ below. These six runs skipped the float64 verification.
 
 ## A healthy round
 
-All six runs; the three changes do not affect it. Publication took 3.6-4.3 s, and a whole download 1.0-1.3 s more.
+All six runs. Publication took 3.6-4.3 s, and a whole download 1.0-1.3 s more.
 
 | Stage | Seconds | Workers' core-s |
 |---|---|---|
@@ -40,9 +40,10 @@ The ranges overlap, and the old code's two slow runs were mostly slow fetches, s
 | Change | Gain by itself |
 |---|---|
 | Each layer's matrix has a copy on the servers that would own it next, up to f, within 128 MB a server. A copy fetches the owner's summed rows in the background. | The last row above. In the run with 0.3 s, the owner of three layers failed before they were copied. With 5,000 rows, no copy fits. |
-| A commit that shows a new Raft term repeats the process's pending read. That read had gone to the failed leader, and delayed all later ones until its timeout. | It should remove a gap of 0.85 s between winning the election and the first attempt, seen in both small runs that killed the leader. Only a unit test shows the mechanism. |
+| A round's last rows are not copied, and a successor extends a matrix that lags. | Copying them had lengthened summing and assessing from 0.07-0.10 to 0.17-0.29 s in healthy rounds. Not timed afterwards. |
+| A commit that shows a new Raft term repeats the process's pending read. That read had gone to the failed leader, and delayed all later ones until its timeout. | Two small runs that took over 1 s to elect had a gap of 0.85 s before the first attempt, and one afterwards had 0.5 s, on a busier machine. Only a unit test shows the mechanism. |
 | ISA-L decodes in place, and a fetch is planned once for all rows. | About 5% of a fetch without the network: 15.2-20.6 against 15.7-21.1 core-s, with both versions sharing one core. |
-| Parity stays in the page cache while a third of the memory is unused. | A recovery reads 3.2 GB less from the disks. The workers had waited for 60% of their fetches. Not timed on the whole load. Uploads allocate two thirds more pages. |
+| Parity stays in the page cache while a third of the memory is unused. | A recovery reads 3.2 GB less from the disks. The workers had waited for 60% of their fetches. With the previous row, a fetch without the network takes 12.8-15.2 core-s against 18.3-20.7. Not timed on the whole load. Uploads allocate two thirds more pages. |
 | Survivors also start to fetch during a Gram pass, and again after a further failure. | They had started up to 0.9 s after the kill. Not timed. |
 
 ## What failed, or was not built
@@ -59,8 +60,9 @@ Kernel figures are core-seconds for 600 x 25M values, interleaved in one process
 - Measuring only the quantized vector in a candidate's pass would save about 5% of the CPU after the close. But a failed candidate
   would cost two more passes instead of one, and some layer fails in many rounds.
 - Retained uploads would write 5.3 GB more in every healthy round.
-- Every server still builds the whole model, and frozen tensors are still in every snapshot. With 2,000 layers, building takes
-  0.9 core-s a server, and solving 1.5 ms a layer.
+- Every server still builds the whole model, and frozen tensors are still in every snapshot. With 2,000 layers, building took
+  0.9 core-s a server, and solving takes 1.5 ms a layer, with a flat profile. Building now reads adjacent tensors together, since
+  verifying a whole block for each had been 38% of its samples. That saved a quarter of the building tasks' CPU.
 
 The two exact passes take 29 core-s: a third for reading and verifying the rows, and most of the rest in the kernels. That is
 1 s on these 32 cores and 5 s on three servers of two cores, so the targets need an algorithm with one pass.
