@@ -137,6 +137,7 @@ async def create_assembly_failure(server_index, unreachable_indexes):
 
     peers = SimpleNamespace(request=request_payloads)
     network = SimpleNamespace(table=PeerTable(5), server_index=server_index, peers=peers)
+    worker = SimpleNamespace(network=network, scratch=SimpleNamespace(model_name="default"))
     pieces = [
         SimpleNamespace(index=index, start=0, tensor=SimpleNamespace(start=0))
         for index in range(5)
@@ -145,7 +146,7 @@ async def create_assembly_failure(server_index, unreachable_indexes):
     record, digest = SimpleNamespace(payload_size=0), xxh3_128_hexdigest(b"")
     sources = {piece.index: PayloadSource(record, digest, piece.index) for piece in pieces}
     response = await _report_failures(
-        None, lambda _: _fetch_payloads(SimpleNamespace(network=network), "job", pieces, sources)
+        None, lambda _: _fetch_payloads(worker, "job", pieces, sources)
     )
     error = PeerError(server_index, "refused", response.status, response.text)
     return StageError("/stage", COORDINATOR, {server_index: error})
