@@ -114,7 +114,8 @@ def classify_file(relative_path):
         return "archive_index_bytes"
     if top_directory == "shards-v1":
         return "archive_shard_bytes" if name.startswith("archive-") else "other_shard_bytes"
-    return "scratch_bytes" if top_directory == "scratch" else "metadata_directory_bytes"
+    is_scratch = top_directory in ("scratch", "spare-shards")
+    return "scratch_bytes" if is_scratch else "metadata_directory_bytes"
 
 
 def measure_disk(server):

@@ -39,6 +39,7 @@ _TRANSIENT_PATTERN = "|".join(
         r"data/metadata/etcd/member/snap/(.+\.snap\.db|.+\.broken|tmp\d+|db\.tmp\..+)",
         r"data/archive-index-v1\.sqlite-(replacement.*|journal)",
         r"data/shards-v1/(incoming|damaged)/.+",
+        r"data/spare-shards/.+",
         r"data/scratch/(uploads|finished-uploads|decoded|sketches|jobs)/.+",
     ]
 )

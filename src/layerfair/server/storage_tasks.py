@@ -54,6 +54,7 @@ class StorageTasks:
         self.maintainer.reserved_bytes = self._node.reserved_bytes  # It follows the models.
 
         def delete_uploads() -> None:
+            self._node.network.local.spare_files.delete_surplus_files(self._node.reserved_bytes)
             delete_expired_uploads(uploads)
             evict_partial_uploads(uploads, self._node.reserved_bytes)
 

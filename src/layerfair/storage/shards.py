@@ -19,6 +19,7 @@ from layerfair._support.files import sync_path
 from layerfair._support.memory import measure_unused_memory_share
 from layerfair.storage.codec import Buffer, unwrap_record
 from layerfair.storage.layout import Layout, ObjectReference
+from layerfair.storage.spare_files import SpareFiles
 
 logger = logging.getLogger(__name__)
 _WRITEBACK_BYTES = 4 << 20
@@ -73,6 +74,7 @@ class ShardStore:
         self._sealed = self._root / "sealed"
         self._incoming = self._root / "incoming"
         self._damaged = self._root / "damaged"
+        self.spare_files = SpareFiles(data_directory / "spare-shards")
 
     def prepare(self) -> None:
         """Discard partial writes, which a power loss may have left with holes."""
@@ -117,6 +119,8 @@ class ShardStore:
         stop_stripe = write.first_stripe + len(records) // layout.record_size
         is_last = stop_stripe == layout.stripe_count
         sync_stripe_count = max(1, _WRITEBACK_BYTES // layout.record_size)
+        if not write.first_stripe:
+            self.spare_files.take_file(layout.stripe_count * layout.record_size, path)
         # Only the first write creates the file, so a write that spans a restart fails.
         flags = os.O_WRONLY if write.first_stripe else os.O_WRONLY | os.O_CREAT
         with open(os.open(path, flags, 0o600), "wb", buffering=0) as file:
@@ -140,14 +144,15 @@ class ShardStore:
     def _seal_shard(self, write: ShardWrite) -> None:
         """Make a complete shard durable and readable. Only a damaged shard is replaced.
 
-        Late duplicates of the first and last writes create a file with holes, which is discarded.
+        Late duplicates of the first and last writes create an incomplete file, which is discarded.
         """
         path = self._get_partial_path(write)
         name = f"{write.reference.object_id}.{write.shard_index}"
         is_damaged, reader = (self._damaged / name).exists(), DeviceReader()
-        if (is_damaged or _has_hole(path)) and not all(
+        layout = write.reference.get_layout(self._server_count)
+        if (is_damaged or _may_lack_records(path, layout, write)) and not all(
             self._are_records_intact(reader, path, write.reference, write.shard_index, stripes)
-            for stripes in write.reference.get_layout(self._server_count).list_batches()
+            for stripes in layout.list_batches()
         ):
             path.unlink(missing_ok=True)
             if is_damaged or not (self._sealed / name).exists():
@@ -288,9 +293,13 @@ class ShardStore:
             (directory / f"{object_id}.{shard_index}").unlink(missing_ok=True)
 
     def delete_objects(self, object_ids: Collection[str]) -> None:
-        """Delete every file of these objects."""
+        """Remove every file of these objects. Those of undamaged shards become spare files."""
         for directory, name in self._list_files():
-            if name.partition(".")[0] in object_ids:
+            if name.partition(".")[0] not in object_ids:
+                continue
+            if directory is self._sealed and not (self._damaged / name).exists():
+                self.spare_files.add_file(directory / name)
+            else:
                 (directory / name).unlink(missing_ok=True)
 
     def delete_abandoned_writes(self, recorded_ids: Container[str]) -> None:
@@ -328,9 +337,22 @@ def _check_damage_error(error: OSError, object_id: str, shard_index: int) -> Non
     logger.warning("cannot read shard %s.%d: %s", object_id, shard_index, error)
 
 
-def _has_hole(path: Path) -> bool:
+def _may_lack_records(path: Path, layout: Layout, last_write: ShardWrite) -> bool:
+    """A missing write leaves a hole in a new file, and another object's records in a spare one."""
+    object_id, shard_index = last_write.reference.object_id, last_write.shard_index
     with path.open("rb", buffering=0) as file:
-        return os.lseek(file.fileno(), 0, os.SEEK_HOLE) < os.fstat(file.fileno()).st_size
+        if os.lseek(file.fileno(), 0, os.SEEK_HOLE) < os.fstat(file.fileno()).st_size:
+            return True
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        for stripes in layout.list_batches():
+            if stripes.start >= last_write.first_stripe:
+                break
+            # The lowest offset is that of a chunk, if there is one. It is still in the page cache.
+            offset, index = min((layout.get_record_offset(shard_index, i), i) for i in stripes[:3])
+            record = memoryview(os.pread(file.fileno(), layout.record_size, offset))
+            if not unwrap_record(object_id, shard_index, index, record):
+                return True
+    return False
 
 
 def merge_ranges(offsets: Iterable[int], size: int, max_gap: int = 0) -> list[range]:
