@@ -75,10 +75,12 @@ async def start_listener(
     listener.listen(_BACKLOG)
     assert runner.server is not None  # For the type checker: `setup` has created it.
     if is_public:
-        acceptor = Acceptor(tls, partial(ApiRequestHandler, runner.server, **handler_options))
+        create_handler = partial(ApiRequestHandler, runner.server, **handler_options)
+        acceptor = Acceptor(tls, create_handler, has_bulk_data=True)
     elif handle_message := application.get(MESSAGE_HANDLER):
         tls.set_alpn_protocols([ALPN_PROTOCOL])
-        acceptor = Acceptor(tls, partial(_ProtocolSelector, runner.server, handle_message))
+        create_selector = partial(_ProtocolSelector, runner.server, handle_message)
+        acceptor = Acceptor(tls, create_selector, has_bulk_data=True)
     else:
         acceptor = Acceptor(tls, runner.server)
 
