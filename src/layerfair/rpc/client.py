@@ -21,8 +21,7 @@ from layerfair.rpc.roles import Roles
 from layerfair.rpc.streams import ALPN_PROTOCOL, Buffer, Header, Message, MessageStream, StreamPool
 from layerfair.rpc.table import PeerTable
 from layerfair.rpc.timing import HEARTBEAT_SECONDS
-from layerfair.tls.contexts import create_peer_client_context, create_stream_client_context
-from layerfair.tls.transport import connect_socket, open_tls_transport
+from layerfair.tls.contexts import create_peer_client_context
 
 T = TypeVar("T")
 _READ_BUFFER_BYTES = 1 << 20
@@ -98,7 +97,7 @@ class PeerClient:
         tls = create_peer_client_context(config)
         self._sessions = [self._create_session(index, tls) for index in range(table.server_count)]
         # At the first transfer, the file could have a certificate that the process has refused.
-        self._stream_context = create_stream_client_context(config)
+        self._stream_context = create_peer_client_context(config)
         self._stream_context.set_alpn_protocols([ALPN_PROTOCOL])
         self._pools = [
             StreamPool(partial(self._connect_stream, index), partial(table.get_outage_count, index))
@@ -126,9 +125,13 @@ class PeerClient:
 
     async def _connect_stream(self, server_index: int) -> MessageStream:
         server = self._config.servers[server_index]
-        connection = await connect_socket(server.host, getattr(server, self._port_name))
-        stream = MessageStream()
-        await open_tls_transport(connection, self._stream_context, stream, server.host.rstrip("."))
+        _, stream = await asyncio.get_running_loop().create_connection(
+            MessageStream,
+            server.host,
+            getattr(server, self._port_name),
+            ssl=self._stream_context,
+            server_hostname=server.host.rstrip("."),
+        )
         return stream
 
     async def close(self) -> None:

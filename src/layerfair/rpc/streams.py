@@ -27,6 +27,8 @@ ALPN_PROTOCOL = "layerfair-messages"
 MAX_BODY_BYTES = 256 << 20
 _SIZES = struct.Struct("!II")  # Of the header and the body.
 _MAX_HEADER_BYTES = 1 << 20
+# The ciphertext of this much stays in the processor's cache until it is sent.
+_WRITE_BYTES = 256 * 1024
 _PERSISTENT_CONNECTION_COUNT = 8
 _SURPLUS_IDLE_SECONDS = 60
 
@@ -54,6 +56,8 @@ class MessageStream(asyncio.BufferedProtocol):
     """One end of a connection. The ends alternate, so at most one message is ever buffered."""
 
     def __init__(self) -> None:
+        self._is_writable = asyncio.Event()
+        self._is_writable.set()
         self._has_message = asyncio.Event()
         self._failure: str | None = None
         self._sizes = memoryview(bytearray(_SIZES.size))
@@ -69,7 +73,14 @@ class MessageStream(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._failure = self._failure or str(exc or "") or "the connection was closed"
+        self._is_writable.set()
         self._has_message.set()
+
+    def pause_writing(self) -> None:
+        self._is_writable.clear()
+
+    def resume_writing(self) -> None:
+        self._is_writable.set()
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return self._unfilled or memoryview(bytearray(1))
@@ -100,12 +111,17 @@ class MessageStream(asyncio.BufferedProtocol):
             self.connection_lost(ConnectionAbortedError(cause))
             reset_connection(self.transport)
 
-    def send_message(self, message: Message) -> None:
-        """The body must not change until the other end has answered."""
+    async def send_message(self, message: Message) -> None:
+        header, body = encode_json(message.header), memoryview(message.body)
+        await self._write(_SIZES.pack(len(header), len(body)) + header)
+        for start in range(0, len(body), _WRITE_BYTES):
+            await self._write(body[start : start + _WRITE_BYTES])
+
+    async def _write(self, content: bytes | memoryview) -> None:
+        await self._is_writable.wait()
         if not self.is_open:
             raise ConnectionResetError(self._failure or "the connection is closing")
-        header, body = encode_json(message.header), memoryview(message.body).toreadonly()
-        self.transport.writelines([_SIZES.pack(len(header), len(body)) + header, body])
+        self.transport.write(content)
 
     async def receive_message(self) -> Message:
         await self._has_message.wait()
@@ -138,7 +154,9 @@ class ServerStream(MessageStream):
         try:
             with suppress(ConnectionError):
                 while True:
-                    self.send_message(await self._handle_request(await self.receive_message()))
+                    await self.send_message(
+                        await self._handle_request(await self.receive_message())
+                    )
         finally:
             self.abort("the server stopped answering")
 
@@ -166,7 +184,7 @@ class StreamPool:
         self._idle_streams = [stream for stream in self._idle_streams if stream.is_open]
         stream = self._idle_streams.pop() if self._idle_streams else await self._connect()
         try:
-            stream.send_message(request)
+            await stream.send_message(request)
             response = await stream.receive_message()
         except BaseException:
             stream.abort("the request was abandoned")

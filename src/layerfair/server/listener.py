@@ -75,12 +75,10 @@ async def start_listener(
     listener.listen(_BACKLOG)
     assert runner.server is not None  # For the type checker: `setup` has created it.
     if is_public:
-        create_handler = partial(ApiRequestHandler, runner.server, **handler_options)
-        acceptor = Acceptor(tls, create_handler, has_bulk_data=True)
+        acceptor = Acceptor(tls, partial(ApiRequestHandler, runner.server, **handler_options))
     elif handle_message := application.get(MESSAGE_HANDLER):
         tls.set_alpn_protocols([ALPN_PROTOCOL])
-        create_selector = partial(_ProtocolSelector, runner.server, handle_message)
-        acceptor = Acceptor(tls, create_selector, has_bulk_data=True)
+        acceptor = Acceptor(tls, partial(_ProtocolSelector, runner.server, handle_message))
     else:
         acceptor = Acceptor(tls, runner.server)
 

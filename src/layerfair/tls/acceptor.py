@@ -11,8 +11,6 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from typing import NoReturn, cast
 
-from layerfair.tls.transport import open_tls_transport
-
 logger = logging.getLogger(__name__)
 
 HEADER_TIMEOUT_SECONDS = 10.0
@@ -77,19 +75,9 @@ class _HeaderBuffer(asyncio.Protocol):
 
 
 class Acceptor:
-    """A client certificate or a call of `mark_authenticated` authenticates a connection.
+    """A client certificate or a call of `mark_authenticated` authenticates a connection."""
 
-    `has_bulk_data` selects `TlsTransport`. The event loop's own is compiled, and suits the small
-    messages of the other ports.
-    """
-
-    def __init__(
-        self,
-        tls: ssl.SSLContext,
-        create_protocol: Callable[[], asyncio.Protocol],
-        has_bulk_data: bool = False,
-    ) -> None:
-        self._has_bulk_data = has_bulk_data
+    def __init__(self, tls: ssl.SSLContext, create_protocol: Callable[[], asyncio.Protocol]):
         self.create_protocol = create_protocol
         self.buffered_bytes = 0
         self._tls = tls
@@ -132,13 +120,11 @@ class Acceptor:
         try:
             with suppress(OSError):
                 async with asyncio.timeout(HEADER_TIMEOUT_SECONDS):
-                    protocol = self.create_protocol() if has_certificate else header
-                    if self._has_bulk_data:
-                        await open_tls_transport(connection, self._tls, protocol)
-                    else:
-                        await loop.connect_accepted_socket(
-                            lambda: protocol, connection, ssl=self._tls
-                        )
+                    await loop.connect_accepted_socket(
+                        self.create_protocol if has_certificate else lambda: header,
+                        connection,
+                        ssl=self._tls,
+                    )
                     if has_certificate:
                         return
                     await header.is_finished.wait()

@@ -51,15 +51,13 @@ class _RecordSizedSSLObject(ssl.SSLObject):
         return self._sslobj.read(len if len < _MAX_RECORD_BYTES else _MAX_RECORD_BYTES)
 
 
-class _PeerConnection:
+class _PeerSSLObject(_RecordSizedSSLObject):
     """A connection between servers. OpenSSL itself accepts only revocations that the CA signed."""
 
-    context: Any
     _serial: int
-    _is_revoked = False
 
-    def do_handshake(self: Any, *arguments: Any) -> None:
-        super().do_handshake(*arguments)  # type: ignore[misc]
+    def do_handshake(self) -> None:
+        super().do_handshake()
         self._serial = _get_peer_serial(self)
         self.refresh_revocation(_read_revoked_serials(_configs_by_context[self.context]))
         if self._is_revoked:
@@ -70,18 +68,7 @@ class _PeerConnection:
         self._is_revoked = self._serial in revoked_serials
 
 
-class _PeerSSLObject(_PeerConnection, _RecordSizedSSLObject):
-    pass
-
-
-class _PeerSSLSocket(_PeerConnection, ssl.SSLSocket):
-    def read(self, len: int = 1024, buffer: Any = None) -> Any:
-        if self._is_revoked:
-            raise ConnectionAbortedError(_REVOKED_MESSAGE)
-        return ssl.SSLSocket.read(self, len, buffer)
-
-
-_peer_connections: WeakSet[_PeerConnection] = WeakSet()
+_peer_connections: WeakSet[_PeerSSLObject] = WeakSet()
 
 
 def _get_peer_serial(connection: ssl.SSLObject) -> int:
@@ -143,20 +130,13 @@ def create_supervisor_context(config: ServerConfig) -> ssl.SSLContext:
 
 def create_peer_server_context(config: ServerConfig) -> ssl.SSLContext:
     context = create_supervisor_context(config)
-    context.sslobject_class, context.sslsocket_class = _PeerSSLObject, _PeerSSLSocket
+    context.sslobject_class = _PeerSSLObject
     return context
 
 
 def create_peer_client_context(config: ServerConfig) -> ssl.SSLContext:
     context = _create_context(config, ssl.PROTOCOL_TLS_CLIENT)
     context.sslobject_class = _PeerSSLObject
-    return context
-
-
-def create_stream_client_context(config: ServerConfig) -> ssl.SSLContext:
-    """Return the context of a `TlsTransport` to another server."""
-    context = _create_context(config, ssl.PROTOCOL_TLS_CLIENT)
-    context.sslsocket_class = _PeerSSLSocket
     return context
 
 
