@@ -46,3 +46,13 @@ async def test_wakeup_is_delayed_only_for_bytes_that_must_arrive_and_not_after_a
             await asyncio.sleep(0)
         await receiving
         assert (spool.received_size, get_low_water_mark()) == (2048, 1)
+
+
+async def test_connection_lost_before_the_handler_starts_keeps_its_bytes(tmp_path):
+    """aiohttp then sets no exception on the body, and raises RuntimeError from a read."""
+    body = StreamReader(Mock(connected=False), 1 << 20, loop=asyncio.get_running_loop())
+    body.feed_data(b"prefix")
+    with (tmp_path / "upload").open("w+b") as file:
+        with pytest.raises(ConnectionResetError):
+            await Spool(file.fileno(), body, 0, 100).receive_until(100)
+        assert file.read() == b"prefix"

@@ -153,6 +153,8 @@ class Spool:
                 return await self.body.readany()
         except TimeoutError:
             raise RequestError("request_timeout", "the body stopped arriving") from None
+        except RuntimeError as error:  # The connection was lost before the handler started.
+            raise ConnectionResetError(str(error)) from None
         finally:
             timer.cancel()
             coalesce_reads(self.connection, 0)
