@@ -20,6 +20,7 @@ from layerfair.archive.index import ArchiveIndex
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.sqlite import SqliteStore
+from layerfair.rpc import PeerClient
 from layerfair.server.api import peer_routes
 from layerfair.storage.maintenance import ShardMaintainer
 from layerfair.storage.shards import ShardStore
@@ -215,6 +216,12 @@ def install_hooks():
     for name in ("fsync", "fdatasync"):
         wrap_attribute(os, name)(sync_and_record)
     hook_shard_store()
+
+    @wrap_attribute(PeerClient, "_connect_stream")
+    def count_stream(connect, *arguments):
+        with suppress(OSError), (CONTROL_DIRECTORY / "streams").open("a") as file:
+            file.write("+")
+        return connect(*arguments)
 
     @wrap_attribute(ArchiveIndex, "_add_segment")
     def add_segment(add, *arguments):
