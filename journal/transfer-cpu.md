@@ -69,6 +69,28 @@ server stay open between rounds, with TCP keepalive. The stored records are byte
 
 What remains is flat: the kernel 35% (sockets 10%), the interpreter 24%, copies 13%, OpenSSL 16%, and the hashes 5%.
 
+## OpenSSL on the socket, and other ties
+
+A profile of the reference round on five servers, at a load average of 90-115, gave the HTTP workers 99 core-seconds, or 250 ms an upload: the kernel 37
+(files 19, sockets 9, page faults 4), the interpreter 25, libc 14, OpenSSL 14, and the hashes and ISA-L 4. On an idle machine they take 84-95 in a round
+without a [disk stall](acknowledgement-stalls.md). The record of a finished upload did not appear among the 40 most sampled functions.
+
+uvloop passes TLS through two memory BIOs, which copies every byte three more times at each end. A transport on a non-blocking `SSLSocket` avoids that.
+It is in the commit "Let OpenSSL read and write the sockets of the API and of bulk transfers".
+
+| Attempt, on a busy machine: medians and ranges | Before | After | Kept |
+|---|---|---|---|
+| That transport between two otherwise idle processes, nine runs (core-s per GB: sender; receiver) | 1.26; 1.54 | 0.81; 0.94 | |
+| The same with AES-128 and TLS 1.2 | 1.26; 1.54 | 0.77; 0.88 | No |
+| That transport in five servers, ten simultaneous bursts of 24 (ms an upload) | 167 (152-185) | 169 (159-195) | No |
+| The same, for downloads (ms per 13 MB) | 17.5 (15.4-20.7) | 19.1 (16.5-22.1) | No |
+| Erasure-code a batch with strided NumPy copies, on 3, 5, 9 and 15 servers (ms an upload) | 7.8, 6.6, 6.6, 7.7 | 6.5, 5.9, 7.1, 11.0 | No |
+| Trim the heap of a busy process once a minute: page faults, `brk` and `madvise`, one run (ms an upload) | 8.6 | 6.4 | No: about 1%, and memory was not soaked |
+| [Overwrite the files of deleted shards](shard-file-reuse.md) (ms an upload) | 168 (149-186) | 159 (150-171) | Yes |
+
+The microbenchmark misled. In the servers, user time fell by about 8 ms and kernel time rose by as much: `ssl` cannot enable OpenSSL's read-ahead, so each
+record of 16 KiB takes two system calls to read and one to write.
+
 ## Small uploads
 
 With 600 updates of 50,000 parameters at once, TLS handshakes between servers took 45% of the HTTP workers' CPU
