@@ -150,6 +150,9 @@ def call_statistics_and_invitation_routes(admin, members):
     approved = [credential | {"member_id": "a"}]
     admin.send_json("POST", "/v1/admin/invitations/approve", {"members": approved})
     admin.send_json("POST", "/v1/admin/invitations/withdraw", {"member_ids": ["b"]})
+    for path in ("members/revoke", "erasures"):
+        admin.send_json("POST", f"/v1/admin/{path}", {"member_id": "a"})
+    admin.request("GET", "/v1/admin/erasures")
 
 
 def test_responses_of_every_route_match_the_description(cluster):

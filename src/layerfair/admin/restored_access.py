@@ -64,7 +64,10 @@ def choose_access(
     is_final = list(final_lists.values()) == [latest]
     is_final = is_final and latest.published_version >= record.highest_version
     latest = replace(
-        latest, format_version=1, credentials=latest.credentials or backup_list.credentials
+        latest,
+        format_version=1,
+        credentials=latest.credentials or backup_list.credentials,
+        erased_hashes=frozenset().union(*(access_list.erased_hashes for access_list in lists)),
     )
     remaining = latest.revoke_hashes(
         record.revoked_hashes.union(

@@ -13,6 +13,7 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.kit import MAX_MEMBER_COUNT
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import encode_retired_hashes
+from layerfair.rounds.erasures import ERASURE_RANGE, check_not_being_erased
 from layerfair.rounds.invitations import get_invitation_key
 from layerfair.rounds.members import list_member_records
 from layerfair.rounds.models import list_model_names, scope_transaction, select_model
@@ -64,6 +65,7 @@ def add_members(credential_hashes: Mapping[str, str]) -> Action:
                 added.append(Member(member_id, credential_hash, time.time()))
         if not added:
             return None
+        check_not_being_erased(snapshot, (member.member_id for member in added))
         check_hashes_unused(snapshot, (member.credential_hash for member in added))
         new_count = sum(_find_member(snapshot, member.member_id) is None for member in added)
         if (member_count := snapshot.count(keys.MEMBERS) + new_count) > MAX_MEMBER_COUNT:
@@ -80,7 +82,7 @@ def add_members(credential_hashes: Mapping[str, str]) -> Action:
         deletes = [key for key in map(get_invitation_key, added_ids) if snapshot.get(key)]
         return Change(Transaction(puts=puts, deletes=deletes), {"member_ids": added_ids})
 
-    ranges = (*_RANGES, keys.build_range(keys.INVITATIONS))
+    ranges = (*_RANGES, keys.build_range(keys.INVITATIONS), ERASURE_RANGE)
     return Action("member.add", dict(credential_hashes), ranges, plan_change)
 
 

@@ -17,6 +17,7 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.invitations import format_fingerprint
 from layerfair.protocol.kit import MAX_MEMBER_COUNT
 from layerfair.rounds import keys
+from layerfair.rounds.erasures import ERASURE_RANGE, check_not_being_erased
 from layerfair.rounds.invitations import StoredInvitation, find_invitation, get_invitation_key
 from layerfair.rounds.records import Member, find_record
 
@@ -37,6 +38,7 @@ def invite_members(secret_hashes: Mapping[str, str], validity_seconds: float) ->
     """Invite all or none. Only an expired invitation is replaced."""
 
     def plan_change(snapshot: Snapshot) -> Change | None:
+        check_not_being_erased(snapshot, secret_hashes)
         now, puts = time.time(), {}
         for member_id, secret_hash in secret_hashes.items():
             if _is_enrolled(snapshot, member_id):
@@ -56,7 +58,7 @@ def invite_members(secret_hashes: Mapping[str, str], validity_seconds: float) ->
         details = {"member_ids": list(secret_hashes), "expires_at": now + validity_seconds}
         return Change(Transaction(puts=puts), details) if puts else None
 
-    ranges = [keys.build_range(keys.MEMBERS), keys.build_range(keys.INVITATIONS)]
+    ranges = [keys.build_range(keys.MEMBERS), keys.build_range(keys.INVITATIONS), ERASURE_RANGE]
     return Action("member.invite", [dict(secret_hashes), validity_seconds], ranges, plan_change)
 
 

@@ -27,7 +27,7 @@ from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.report import OwnResults, Summary
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import UpdateOutcome
-from layerfair.rounds.records import Archive, CommittedRound, get_archive
+from layerfair.rounds.records import Archive, CommittedRound, find_record, get_archive
 from layerfair.rounds.reports import describe_own_results, summarize_round
 from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.network import ShardNetwork
@@ -125,6 +125,12 @@ class ArchiveIndex:
                 if tables.create_tables(connection):
                     self._request_rebuild("was written without checksums")
 
+    def get_inode(self) -> int:
+        """Return a value that a rebuild changes, as after an erasure. This never raises."""
+        with suppress(OSError):
+            return self._path.stat().st_ino
+        return 0
+
     def get_watermark(self) -> int:
         """Return the last indexed round, counting the numbers that restoring a backup skipped."""
         with self._open_shared_transaction() as connection:
@@ -204,9 +210,12 @@ class ArchiveIndex:
 
     async def synchronize(self, metadata: MetadataStore, network: ShardNetwork) -> NextWork:
         """Index new rounds and one batch of summaries. With none left, wait for a change."""
-        snapshot = await metadata.read(keys.ARCHIVE)
+        snapshot = await metadata.read(keys.ARCHIVE, keys.ERASURE_COUNT)
         archive = get_archive(snapshot)
+        erasure_count = find_record(snapshot, keys.ERASURE_COUNT, int) or 0
         try:
+            if self._get_erasure_count() != erasure_count:
+                self._request_rebuild("may name an erased member")
             if self.get_watermark() < archive.watermark:
                 await confirm_snapshot(network, snapshot)
                 await self._add_segments(archive, network)
@@ -215,7 +224,7 @@ class ArchiveIndex:
                 raise
         if self._replacement_path.exists():
             await confirm_snapshot(network, snapshot)
-            await self._rebuild_index(archive, network)
+            await self._rebuild_index(archive, network, erasure_count)
         await asyncio.to_thread(self._add_summaries)
         if self._unsummarized_numbers:
             return None
@@ -224,15 +233,28 @@ class ArchiveIndex:
     async def _wait_for_work(self, metadata: MetadataStore, revision: int) -> None:
         for _ in range(round(RECHECK_SECONDS / _REBUILD_POLL_SECONDS)):
             timeout = get_seconds_until_tick(_REBUILD_POLL_SECONDS)
-            if await metadata.wait_for_change(keys.ARCHIVE, revision, timeout):
+            if await metadata.wait_for_change(
+                (keys.ARCHIVE, keys.ERASURE_COUNT), revision, timeout
+            ):
                 return
             if await asyncio.to_thread(self._replacement_path.exists):
                 return
 
-    async def _rebuild_index(self, archive: Archive, network: ShardNetwork) -> None:
+    def _get_erasure_count(self) -> int:
+        """Return the value of `keys.ERASURE_COUNT` before this index took its first round."""
+        with self._open_shared_transaction() as connection:
+            return int(connection.execute("PRAGMA application_id").fetchone()[0])
+
+    async def _rebuild_index(
+        self, archive: Archive, network: ShardNetwork, erasure_count: int
+    ) -> None:
+        """A resumed rebuild keeps its erasure count, so another follows if that is out of date."""
         replacement = ArchiveIndex(self._path.parent, _REPLACEMENT_NAME)
         try:
             await asyncio.to_thread(replacement.create_tables)
+            if not replacement.get_watermark():
+                with replacement._open_transaction("IMMEDIATE") as connection:
+                    connection.execute(f"PRAGMA application_id = {erasure_count:d}")
             await replacement._add_segments(archive, network)
         except DamagedIndexError:
             _delete_database(self._replacement_path)

@@ -16,6 +16,7 @@ from layerfair.rounds.credentials import (
     list_named_credentials,
     list_retired_hashes,
 )
+from layerfair.rounds.erasures import ERASED_HASH_RANGE, encode_erased_hashes, list_erased_hashes
 from layerfair.rounds.members import list_member_records
 from layerfair.rounds.records import Member, Published, get_record, list_records
 
@@ -25,6 +26,7 @@ ACCESS_RANGES = (
     keys.build_range(keys.MEMBERS),
     keys.build_range(keys.NAMED_CREDENTIALS),
     RETIRED_RANGE,
+    ERASED_HASH_RANGE,
 )
 
 
@@ -39,6 +41,7 @@ class AccessList:
     credentials: tuple[NamedCredential, ...] = ()
     """Empty in the lists of 0.2."""
     retired_hashes: frozenset[str] = frozenset()
+    erased_hashes: frozenset[str] = frozenset()
 
     @property
     def order(self) -> tuple[int, int]:
@@ -53,7 +56,7 @@ class AccessList:
 
     def list_revoked_hashes(self) -> frozenset[str]:
         members = (member for member in self.members if member.revoked_at is not None)
-        return self.retired_hashes.union(member.credential_hash for member in members)
+        return self.retired_hashes.union(self.erased_hashes, (m.credential_hash for m in members))
 
     def revoke_hashes(self, hashes: frozenset[str]) -> "AccessList":
         members = tuple(
@@ -76,6 +79,7 @@ class AccessList:
 
     def encode_records(self) -> dict[str, bytes]:
         values = encode_credentials(*self.credentials) | encode_retired_hashes(*self.retired_hashes)
+        values |= encode_erased_hashes(self.erased_hashes)
         for member in self.members:
             values[keys.build_key(keys.MEMBERS, member.member_id)] = encode_json(member)
             if member.revoked_at is None:
@@ -92,4 +96,5 @@ def get_access_list(snapshot: Snapshot) -> AccessList:
         tuple(list_records(snapshot, keys.MEMBERS, Member)),
         tuple(list_named_credentials(snapshot)),
         frozenset(list_retired_hashes(snapshot)),
+        list_erased_hashes(snapshot),
     )

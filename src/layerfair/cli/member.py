@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from layerfair._support.text import format_count
-from layerfair.cli import invitations
+from layerfair.cli import erasure, invitations
 from layerfair.cli.member_arguments import CsvPath, MemberIds, select_member_ids
 from layerfair.cli.member_settings import set_member_settings
 from layerfair.cli.output import format_percentage, format_time, print_json, print_table
@@ -30,7 +30,7 @@ if TYPE_CHECKING:
 
 app = typer.Typer(
     no_args_is_help=True,
-    help="Invite, add, list, rotate and revoke members, and publish settings for them.",
+    help="Invite, add, list, rotate, revoke and erase members, and publish settings for them.",
 )
 
 MemberId = Annotated[str, typer.Argument(metavar="MEMBER_ID")]
@@ -174,4 +174,6 @@ app.command("invite")(invitations.invite_members)
 app.command("invitations")(invitations.list_invitations)
 app.command("approve")(invitations.approve_members)
 app.command("uninvite")(invitations.withdraw_invitations)
+app.command("erase")(erasure.erase_member)
+app.command("erasures")(erasure.list_erasures)
 app.command("settings")(set_member_settings)

@@ -10,6 +10,7 @@ from layerfair.coordinator.archive_repair import ArchiveRepair
 from layerfair.coordinator.archiving import archive_rounds
 from layerfair.coordinator.candidates import follow_version
 from layerfair.coordinator.decisions import CandidateDecider
+from layerfair.coordinator.erasure import Eraser
 from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.release_archiving import archive_release_reports
 from layerfair.coordinator.retention import (
@@ -49,6 +50,7 @@ async def run_maintenance(
     if term.model_name == DEFAULT_MODEL:  # These cover all models, which share the catalog.
         collector = IntentCollector(term, partial(_is_any_model_publishing, term))
         tasks["releasing storage"] = partial(release_objects, term, {}), _MIN_INTERVAL_SECONDS
+        tasks["erasing members"] = Eraser(term).advance_erasures, _MIN_INTERVAL_SECONDS
         tasks["aborting writes"] = collector.abort_abandoned_intents, get_intent_check_seconds()
     await gather_or_cancel(
         repeat_forever(failures.track_task(name, step), interval)

@@ -24,6 +24,7 @@ SHARED_PREFIXES = (
     keys.CERTIFICATES,
     keys.CREDENTIALS,
     keys.DEPLOYMENT,
+    keys.ERASURE_COUNT,
     keys.HOLDS,
     keys.INTENT_MARK,
     keys.LOADED_OBJECTS,

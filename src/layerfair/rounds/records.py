@@ -181,6 +181,8 @@ class StoredEvaluation:
     uses_local_tensors: bool = False
     balanced_sample_count: int | None = None
     """The size of a sample with equal classes that gives `balanced_accuracy` the same variance."""
+    arrival_index: Annotated[int | None, Field(exclude_if=lambda index: index is None)] = None
+    """Its index among its version's evaluations, if an erasure has rewritten its key."""
 
     @property
     def state(self) -> EvaluationState:
@@ -413,7 +415,12 @@ def list_records(snapshot: Snapshot, prefix: str, record_type: type[T]) -> list[
 def list_evaluations(snapshot: Snapshot, version: int) -> tuple[StoredEvaluation, ...]:
     entries = snapshot.list(keys.build_prefix(keys.EVALUATIONS, version))
     entries.sort(key=lambda entry: entry.revision)
-    return tuple(decode_json(StoredEvaluation, entry.value) for entry in entries)
+    decoded = [decode_json(StoredEvaluation, entry.value) for entry in entries]
+    evaluations = [item for item in decoded if item.arrival_index is None]
+    rewritten = {item.arrival_index: item for item in decoded if item.arrival_index is not None}
+    for index in sorted(rewritten):
+        evaluations.insert(index, rewritten[index])
+    return tuple(evaluations)
 
 
 def get_archive(snapshot: Snapshot) -> Archive:

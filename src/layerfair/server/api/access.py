@@ -53,6 +53,7 @@ _RESTRICTED_ROUTES: dict[CredentialRole, set[str]] = {
         "GET /v1/admin/audit",
         "GET /v1/admin/comparison",
         "GET /v1/admin/credentials",
+        "GET /v1/admin/erasures",
         "GET /v1/admin/invitations",
         "GET /v1/admin/members",
         "GET /v1/admin/member-settings",

@@ -29,6 +29,7 @@ from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential, list_named_credentials
+from layerfair.rounds.erasures import ERASED_HASH_RANGE, list_erased_hashes
 from layerfair.rounds.last_known import LastKnown, LastKnownByVersion
 from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.ranking import list_recent_versions
@@ -158,6 +159,8 @@ async def list_members(request: web.Request) -> web.Response:
     snapshot = await context.metadata.read(
         keys.PUBLISHED, keys.AUDIT_COUNT, *map(keys.build_range, (keys.MEMBERS, keys.REFUSALS))
     )
+    # Read second, these include every member that is erased in `snapshot`.
+    erased_hashes = list_erased_hashes(await context.node.metadata.read(ERASED_HASH_RANGE))
 
     def describe_member(member: Member) -> dict[str, Any]:
         scores = last_known.get(member.member_id)
@@ -174,6 +177,7 @@ async def list_members(request: web.Request) -> web.Response:
             "members": list(map(describe_member, members)),
             "published_version": get_record(snapshot, keys.PUBLISHED, Published).version,
             "audit_entry_count": get_entry_count(snapshot),
+            "erased_hashes": sorted(erased_hashes),
         }
     )
 

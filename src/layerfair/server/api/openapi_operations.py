@@ -95,7 +95,11 @@ _MODEL_HEADERS = {
     QUANTIZED_HEADER: STRING,
     "ETag": STRING,
 }
-_MEMBER_LIST_FIELDS = {"published_version": COUNT, "audit_entry_count": COUNT}
+_MEMBER_LIST_FIELDS = {
+    "published_version": COUNT,
+    "audit_entry_count": COUNT,
+    "erased_hashes": create_array(DIGEST),
+}
 _REQUEST_ID = Parameter("query", "request_id", TOKEN, "A retry with this ID changes nothing.")
 _OFFSET = Parameter("query", "offset", COUNT, "The first byte to send.")
 _DOWNLOAD_PARAMETERS = (
@@ -332,6 +336,16 @@ _ADMINISTRATOR_OPERATIONS = (
         "POST /v1/admin/members/revoke", "revokeMember", "administrator", "Revoke a member",
         _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID],
         _as_json("MemberReference"),
+    ),
+    Operation(
+        "POST /v1/admin/erasures", "eraseMember", "administrator",
+        "Start to delete a revoked member's updates, and to replace its ID by a pseudonym",
+        {200: _as_json("Erasure")}, ["not_found", "conflict"], [_REQUEST_ID],
+        _as_json("MemberReference"),
+    ),
+    Operation(
+        "GET /v1/admin/erasures", "listErasures", "administrator", "List the erasures",
+        {200: _as_list("erasures", "Erasure")},
     ),
     Operation(
         "POST /v1/admin/members/confirm", "confirmMembers", "administrator",

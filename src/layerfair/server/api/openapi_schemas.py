@@ -28,6 +28,7 @@ from layerfair.protocol.statistics import (
 )
 from layerfair.protocol.status import Status
 from layerfair.rounds.credentials import NamedCredential
+from layerfair.rounds.erasures import Erasure
 from layerfair.rounds.member_settings import NAME_PATTERN
 from layerfair.rounds.records import LiveSettings
 from layerfair.server.api import admin_documents as documents
@@ -101,6 +102,7 @@ SCHEMAS: dict[str, Schema] = {
         CandidateReport,
         Evaluation,
         AuditEntry,
+        Erasure,
         Manifest,
         NamedCredential,
         StandInTask,

@@ -1,0 +1,27 @@
+"""Erase a member, and follow the erasure."""
+
+from typing import Any
+
+from layerfair.admin import access
+from layerfair.admin.kits import check_member_exists, fetch_member_list
+from layerfair.admin.session import AdminSession
+from layerfair.protocol.kit import validate_member_id
+
+_PATH = "/v1/admin/erasures"
+
+
+def fetch_erasures(session: AdminSession) -> list[dict[str, Any]]:
+    return list(session.get(_PATH)["erasures"])
+
+
+def erase_member(session: AdminSession, member_id: str) -> dict[str, Any]:
+    """Revoke the member and start its erasure, unless that has started. Return the erasure."""
+    member_id, members = validate_member_id(member_id), fetch_member_list(session)
+    erasure = next((e for e in fetch_erasures(session) if e["member_id"] == member_id), None)
+    if erasure is None:
+        check_member_exists(member_id, members)
+        if members[member_id]["revoked_at"] is None:
+            access.revoke_member(session, members[member_id])
+        erasure = session.apply("POST", _PATH, {"member_id": member_id})
+    access.save_access_list(session)
+    return dict(erasure)

@@ -1,0 +1,58 @@
+"""Start the erasure of a revoked member. `coordinator.erasure` finishes it."""
+
+import secrets
+import time
+from dataclasses import replace
+
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.admin_actions.audit import Action, Change
+from layerfair.errors import RequestError
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.credentials import encode_retired_hashes
+from layerfair.rounds.erasures import Erasure, encode_erased_hashes
+from layerfair.rounds.invitations import get_invitation_key
+from layerfair.rounds.models import MODEL_RANGE, get_record_key, list_model_records
+from layerfair.rounds.records import Identity, Member, find_record, get_revisions
+
+
+def plan_erasure(snapshot: Snapshot, member: Member) -> Change:
+    """Delete the member from the lists from which later rounds and reports take IDs."""
+    member_id = member.member_id
+    erasure = Erasure(f"erased-{secrets.token_hex(6)}", member_id, time.time())
+    credential_hashes = [member.credential_hash] + [
+        keys.parse_last_part(entry.key)
+        for entry in snapshot.list(keys.RETIRED_HASHES)
+        if entry.value and decode_json(Identity, entry.value).member_id == member_id
+    ]
+    model_puts = {
+        get_record_key(record.name): encode_json(
+            replace(record, member_ids=tuple(key for key in record.member_ids if key != member_id))
+        )
+        for record in list_model_records(snapshot)
+        if record.member_ids and member_id in record.member_ids
+    }
+    puts = {
+        erasure.key: encode_json(erasure),
+        **encode_retired_hashes(*credential_hashes),
+        **encode_erased_hashes(credential_hashes),
+        **model_puts,
+    }
+    deletes = [keys.build_key(keys.MEMBERS, member_id), get_invitation_key(member_id)]
+    transaction = Transaction(get_revisions(snapshot, *model_puts), puts, deletes)
+    return Change(transaction, {"member_ids": [erasure.pseudonym]})
+
+
+def erase_member(member_id: str) -> Action:
+    member_key = keys.build_key(keys.MEMBERS, member_id)
+
+    def plan_change(snapshot: Snapshot) -> Change:
+        # A refusal is stored for retries, so these do not name the member.
+        if (member := find_record(snapshot, member_key, Member)) is None:
+            raise RequestError("not_found", "there is no such member, or it is already erased")
+        if member.revoked_at is None:
+            raise RequestError("conflict", "the member must be revoked before it is erased")
+        return plan_erasure(snapshot, member)
+
+    ranges = (member_key, keys.build_range(keys.RETIRED_HASHES), MODEL_RANGE)
+    return Action("member.erase", member_id, ranges, plan_change)

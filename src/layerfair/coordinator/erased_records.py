@@ -1,0 +1,127 @@
+"""Find and replace erased members' IDs in a model's records and archives, with no I/O."""
+
+import zlib
+from collections.abc import Iterator, Mapping
+from dataclasses import replace
+from typing import Any
+
+from pydantic_core import from_json, to_json
+
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.aggregation.releases import ReleaseState
+from layerfair.archive.frames import ArchivedRound, join_frames, split_frames
+from layerfair.archive.release_lookup import ArchivedRelease
+from layerfair.metadata import Entry, Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.pseudonyms import replace_member_ids, replace_quoted_ids
+from layerfair.rounds.records import RoundRecord, StoredEvaluation, Update, list_evaluations
+from layerfair.rounds.releases.records import CandidateResults, ReleaseResults
+
+INITIAL_EVALUATIONS = keys.build_prefix(keys.EVALUATIONS, 0)
+# By key prefix: the type of a record, and the field name that describes its content.
+ROUND_RECORD_TYPES: dict[str, tuple[Any, str]] = {
+    keys.ROUNDS: (RoundRecord, ""),
+    keys.REJECTIONS: (dict[str, str], "rejections"),
+    keys.ADMISSIONS: (Update, ""),
+    keys.UPDATES: (Update, ""),
+    keys.EVALUATIONS: (StoredEvaluation, ""),
+}
+"""A running coordinator caches these, so an active model's are rewritten only in its archive."""
+OTHER_RECORD_TYPES: dict[str, tuple[Any, str]] = {
+    keys.REVOCATIONS: (list[str], "member_ids"),
+    keys.DECISION_STATE: (ReleaseState, ""),
+    keys.CANDIDATE_RESULTS: (CandidateResults, ""),
+    keys.RELEASE_RESULTS: (ReleaseResults, ""),
+    INITIAL_EVALUATIONS: (StoredEvaluation, ""),
+}
+MEMBER_KEY_PREFIXES = (
+    keys.CANDIDATE_EVALUATIONS,
+    keys.LATEST_EVALUATIONS,
+    keys.LATEST_FAILURES,
+    keys.REFUSALS,
+    keys.RELEASE_EVALUATIONS,
+    keys.SERVED_VERSIONS,
+)
+"""Each has one key per member, which an erasure deletes."""
+FRAME_TYPES = {keys.ARCHIVE: ArchivedRound, keys.RELEASE_ARCHIVE: ArchivedRelease}
+
+
+def _rewrite_record(
+    content: bytes, record_type: Any, pseudonyms: Mapping[str, str], field_name: str = ""
+) -> Any:
+    """Return the changed record, or None if `content` names none of the members."""
+    spellings = (to_json(text)[1:-1] for key in pseudonyms for text in (key, repr(key)))
+    if not any(spelling in content for spelling in spellings):
+        return None
+    record = decode_json(record_type, content)
+    rewritten = replace_member_ids(record, pseudonyms, field_name)
+    return None if rewritten == record else rewritten
+
+
+def _iterate_rewrites(
+    snapshot: Snapshot, prefix: str, pseudonyms: Mapping[str, str]
+) -> Iterator[tuple[Entry, Any]]:
+    record_type, field_name = (ROUND_RECORD_TYPES | OTHER_RECORD_TYPES)[prefix]
+    for entry in snapshot.list(prefix):
+        if record := _rewrite_record(entry.value, record_type, pseudonyms, field_name):
+            yield entry, record
+
+
+def iterate_naming_keys(
+    snapshot: Snapshot, prefix: str, pseudonyms: Mapping[str, str]
+) -> Iterator[str]:
+    return (entry.key for entry, _ in _iterate_rewrites(snapshot, prefix, pseudonyms))
+
+
+def plan_rewrite(
+    snapshot: Snapshot, prefix: str, pseudonyms: Mapping[str, str]
+) -> list[Transaction]:
+    """Return a transaction for each record under `prefix` that names one of the members."""
+    transactions = []
+    for entry, record in _iterate_rewrites(snapshot, prefix, pseudonyms):
+        key = entry.key
+        if prefix == keys.UPDATES:
+            key = keys.build_key(keys.UPDATES, record.member_id, record.update_id)
+        elif isinstance(record, Update | StoredEvaluation):
+            key = keys.build_key(f"{key.rpartition('/')[0]}/", record.member_id)
+        if isinstance(record, StoredEvaluation):
+            version = int(entry.key.split("/")[1])
+            member_ids = [item.member_id for item in list_evaluations(snapshot, version)]
+            record = replace(
+                record, arrival_index=member_ids.index(keys.parse_last_part(entry.key))
+            )
+        deletes = [] if key == entry.key else [entry.key]
+        transactions.append(
+            Transaction({entry.key: entry.revision}, {key: encode_json(record)}, deletes)
+        )
+    return transactions
+
+
+def plan_audit_rewrite(snapshot: Snapshot, pseudonyms: Mapping[str, str]) -> list[Transaction]:
+    """Rewrite the details of the audit entries, and the refusals that are stored for retries."""
+    transactions = []
+    for entry in (*snapshot.list(keys.AUDIT_ENTRIES), *snapshot.list(keys.AUDIT_REQUESTS)):
+        rewritten = dict(record := from_json(entry.value))
+        if details := record.get("details"):
+            rewritten["details"] = {
+                # The keys of a nested object are the names of settings.
+                name: item if isinstance(item, dict) else replace_member_ids(item, pseudonyms, name)
+                for name, item in details.items()
+            }
+        if refusal := record.get("refusal"):
+            rewritten["refusal"] = [refusal[0], replace_quoted_ids(refusal[1], pseudonyms)]
+        if rewritten != record:
+            puts = {entry.key: to_json(rewritten)}
+            transactions.append(Transaction({entry.key: entry.revision}, puts))
+    return transactions
+
+
+def rewrite_segment(
+    archive_key: str, segment: bytes, pseudonyms: Mapping[str, str]
+) -> bytes | None:
+    """Return the segment with the pseudonyms, or None if it names none of the members."""
+    frames, rewritten = split_frames(segment, 0), {}
+    for number, frame in frames.items():
+        if record := _rewrite_record(zlib.decompress(frame), FRAME_TYPES[archive_key], pseudonyms):
+            rewritten[number] = zlib.compress(encode_json(record))
+    return join_frames(frames | rewritten) if rewritten else None

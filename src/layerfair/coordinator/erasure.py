@@ -1,0 +1,187 @@
+"""Finish erasures: replace the members' IDs by pseudonyms in every model and in the audit log.
+
+Each rewrite is one transaction, so any server continues after a crash. An erasure is finished by a
+pass that finds nothing to rewrite, and nothing to wait for.
+"""
+
+import asyncio
+import time
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
+
+from layerfair._support.serialization import encode_json
+from layerfair._support.task_failures import NextWork
+from layerfair.coordinator import erased_records as records
+from layerfair.coordinator.fenced_term import Term, read_checkpoint
+from layerfair.metadata import Range, Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.erasures import ERASURE_RANGE, Erasure, list_unfinished_erasures
+from layerfair.rounds.models import (
+    MODEL_RANGE,
+    list_model_names,
+    scope_key,
+    scope_ranges,
+    scope_transaction,
+    select_model,
+)
+from layerfair.rounds.pseudonyms import replace_member_ids
+from layerfair.rounds.records import (
+    Archive,
+    ArchiveSegment,
+    Published,
+    find_record,
+    get_record,
+    get_revisions,
+)
+from layerfair.storage.catalog import declare_intent
+from layerfair.storage.confirmation import confirm_snapshot
+from layerfair.storage.layout import create_reference
+from layerfair.storage.reader import read_object
+from layerfair.storage.writer import create_memory_source, write_object
+
+# Finding a member in the recent rounds reads all of them, which can be tens of megabytes.
+_RECHECK_SECONDS = 1800.0
+
+
+@dataclass
+class Eraser:
+    """It runs in the default model's term, whose store reaches every model's keys."""
+
+    term: Term
+    _clean_segments: set[tuple[str, str]] = field(default_factory=set)
+    """(pseudonym, object ID)"""
+
+    async def advance_erasures(self) -> NextWork:
+        snapshot = await self.term.metadata.read(ERASURE_RANGE, MODEL_RANGE, keys.ERASURE_COUNT)
+        if not (erasures := list_unfinished_erasures(snapshot)):
+            self._clean_segments.clear()
+            return self.term.metadata.wait_for_change(keys.ERASURES, snapshot.revision)
+        names, active_names = list_model_names(snapshot), list_model_names(snapshot, False)
+        reasons: dict[str, list[str]] = {member_id: [] for member_id in erasures}
+        watched_keys = [keys.ERASURES, keys.MODELS]
+        for name in active_names:
+            has_history, has_rounds = await self._find_active_members(name, erasures)
+            for member_id in has_history:
+                reasons[member_id].append(
+                    f"model {name!r} must publish a round, to drop its update"
+                )
+            for member_id in has_rounds:
+                reasons[member_id].append(f"model {name!r} must archive the rounds that name it")
+            if has_history or has_rounds:
+                watched_keys.append(
+                    scope_key(name, keys.PUBLISHED if has_history else keys.ARCHIVE)
+                )
+        ready = {key: erasure.pseudonym for key, erasure in erasures.items() if not reasons[key]}
+        if ready:
+            changes = [await self._rewrite_model(n, n in active_names, ready) for n in names]
+            if await self._rewrite_audit_log(ready) or any(changes):
+                return None
+        if await self._save_progress(snapshot, erasures, reasons):
+            return None
+        return self.term.metadata.wait_for_change(watched_keys, snapshot.revision, _RECHECK_SECONDS)
+
+    async def _save_progress(
+        self, snapshot: Snapshot, erasures: Mapping[str, Erasure], reasons: Mapping[str, list[str]]
+    ) -> bool:
+        puts, count = {}, find_record(snapshot, keys.ERASURE_COUNT, int) or 0
+        for member_id, erasure in erasures.items():
+            saved = replace(erasure, pending_reasons=tuple(reasons[member_id]))
+            if not saved.pending_reasons:
+                saved = replace(saved, member_id=None, finished_at=time.time())
+                puts[keys.ERASURE_COUNT] = encode_json(count + 1)
+            if saved != erasure:
+                puts[erasure.key] = encode_json(saved)
+        if puts:
+            await self.term.commit(Transaction(get_revisions(snapshot, *puts), puts))
+        return bool(puts)
+
+    async def _read_model(self, name: str, *ranges: Range | str) -> Snapshot:
+        snapshot = await self.term.metadata.read(*scope_ranges(name, ranges))
+        await confirm_snapshot(self.term.network, snapshot)
+        return select_model(snapshot, name)
+
+    async def _find_active_members(
+        self, name: str, erasures: Mapping[str, Erasure]
+    ) -> tuple[set[str], set[str]]:
+        """Return the members in the model's history, and those in its other training state."""
+        ranges = map(keys.build_range, records.ROUND_RECORD_TYPES)
+        snapshot = await self._read_model(name, keys.PUBLISHED, *ranges)
+        published = get_record(snapshot, keys.PUBLISHED, Published)
+        checkpoint = await read_checkpoint(self.term.network, published)
+
+        def is_named(member_id: str) -> bool:
+            pseudonyms = {member_id: erasures[member_id].pseudonym}
+            return replace_member_ids(checkpoint, pseudonyms) != checkpoint or any(
+                not key.startswith(records.INITIAL_EVALUATIONS)
+                for prefix in records.ROUND_RECORD_TYPES
+                for key in records.iterate_naming_keys(snapshot, prefix, pseudonyms)
+            )
+
+        admitted_ids = {keys.parse_last_part(e.key) for e in snapshot.list(keys.ADMISSIONS)}
+        stored_ids = erasures.keys() & (checkpoint.history.keys() | admitted_ids)
+        return stored_ids, await asyncio.to_thread(set, filter(is_named, erasures))
+
+    async def _commit_each(self, transactions: Iterable[Transaction]) -> None:
+        for transaction in transactions:
+            await self.term.commit(transaction)
+
+    async def _rewrite_model(
+        self, name: str, is_active: bool, pseudonyms: Mapping[str, str]
+    ) -> bool:
+        """Return whether anything named the members."""
+        has_changes = False
+        # New release reports take IDs from the archive, so that is rewritten first.
+        for archive_key in records.FRAME_TYPES:
+            has_changes |= await self._rewrite_archive(name, archive_key, pseudonyms)
+        prefixes = [*records.OTHER_RECORD_TYPES, *(() if is_active else records.ROUND_RECORD_TYPES)]
+        for prefix in prefixes:
+            snapshot = await self._read_model(name, keys.build_range(prefix))
+            rewrites = await asyncio.to_thread(records.plan_rewrite, snapshot, prefix, pseudonyms)
+            await self._commit_each(scope_transaction(name, rewrite) for rewrite in rewrites)
+            has_changes |= bool(rewrites)
+        own_keys = [
+            keys.build_key(p, key) for p in records.MEMBER_KEY_PREFIXES for key in pseudonyms
+        ]
+        snapshot = await self._read_model(name, *own_keys)
+        if deletes := [key for key in own_keys if snapshot.get(key)]:
+            deletion = Transaction(get_revisions(snapshot, *deletes), deletes=deletes)
+            await self.term.commit(scope_transaction(name, deletion))
+        return has_changes or bool(deletes)
+
+    async def _rewrite_archive(self, name: str, key: str, pseudonyms: Mapping[str, str]) -> bool:
+        archive = find_record(await self._read_model(name, key), key, Archive) or Archive()
+        has_changes = False
+        for segment in archive.segments:
+            marks = {(pseudonym, segment.reference.object_id) for pseudonym in pseudonyms.values()}
+            if marks <= self._clean_segments:
+                continue
+            content = await read_object(self.term.network, segment.reference)
+            if rewritten := await asyncio.to_thread(
+                records.rewrite_segment, key, content, pseudonyms
+            ):
+                await self._replace_segment(scope_key(name, key), segment, rewritten)
+                has_changes = True
+            else:
+                self._clean_segments |= marks
+        return has_changes
+
+    async def _replace_segment(self, key: str, old: ArchiveSegment, content: bytes) -> None:
+        """Do nothing if `old` has been merged into another segment, which the next pass reads."""
+        metadata = self.term.metadata
+        new = replace(old, reference=create_reference("archive", len(content)))
+        async with declare_intent(metadata, new.reference) as intent:
+            await write_object(self.term.network, new.reference, create_memory_source(content))
+            archive = get_record(snapshot := await metadata.read(key), key, Archive)
+            if old in archive.segments:
+                await confirm_snapshot(self.term.network, snapshot)
+                segments = tuple(new if item == old else item for item in archive.segments)
+                puts = {key: encode_json(replace(archive, segments=segments))}
+                transaction = Transaction(get_revisions(snapshot, key), puts)
+                await intent.commit(metadata, self.term.fence_transaction(transaction))
+
+    async def _rewrite_audit_log(self, pseudonyms: Mapping[str, str]) -> bool:
+        ranges = map(keys.build_range, (keys.AUDIT_ENTRIES, keys.AUDIT_REQUESTS))
+        snapshot = await self.term.metadata.read(*ranges)
+        rewrites = await asyncio.to_thread(records.plan_audit_rewrite, snapshot, pseudonyms)
+        await self._commit_each(rewrites)
+        return bool(rewrites)

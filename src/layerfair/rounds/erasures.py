@@ -1,0 +1,50 @@
+"""The stored erasures of members."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from layerfair.errors import RequestError
+from layerfair.metadata import Snapshot
+from layerfair.rounds import keys
+from layerfair.rounds.records import list_records
+
+ERASURE_RANGE = keys.build_range(keys.ERASURES)
+ERASED_HASH_RANGE = keys.build_range(keys.ERASED_HASHES, keys_only=True)
+
+
+@dataclass(frozen=True)
+class Erasure:
+    pseudonym: str
+    member_id: str | None
+    """None once the erasure is finished."""
+    requested_at: float
+    finished_at: float | None = None
+    pending_reasons: tuple[str, ...] = ()
+    """What the coordinator last found it waiting for."""
+
+    @property
+    def key(self) -> str:
+        return keys.build_key(keys.ERASURES, self.pseudonym)
+
+
+def list_unfinished_erasures(snapshot: Snapshot) -> dict[str, Erasure]:
+    erasures = list_records(snapshot, keys.ERASURES, Erasure)
+    return {erasure.member_id: erasure for erasure in erasures if erasure.member_id is not None}
+
+
+def check_not_being_erased(snapshot: Snapshot, member_ids: Iterable[str]) -> None:
+    if erased_ids := list_unfinished_erasures(snapshot).keys() & set(member_ids):
+        raise RequestError(
+            "conflict",
+            f"the erasure of {min(erased_ids)!r} is not finished, and would also erase a new "
+            "member with that ID; `layerfair member erasures` shows what it waits for",
+        )
+
+
+def encode_erased_hashes(credential_hashes: Iterable[str]) -> dict[str, bytes]:
+    """Return the records by which a restore recognizes an erased member in an earlier backup."""
+    return {keys.build_key(keys.ERASED_HASHES, digest): b"" for digest in credential_hashes}
+
+
+def list_erased_hashes(snapshot: Snapshot) -> frozenset[str]:
+    return frozenset(keys.parse_last_part(e.key) for e in snapshot.list(keys.ERASED_HASHES))

@@ -1,0 +1,168 @@
+"""Erasing a member from every model, the archives, the audit log and a restored backup."""
+
+import json
+import zlib
+from contextlib import ExitStack, suppress
+
+import pytest
+from support.backups import restore_cluster
+from support.cluster import start_cluster, wait_until
+from support.commands import read_json, run_command
+from support.models import ModelApi, add_model
+from support.moves import finish_move, prepare_move
+from support.raw_api import RawApi, assert_no_unexpected_errors
+from support.raw_releases import ReleaseDriver, start_release_cluster
+
+from layerfair.archive.frames import split_frames
+from layerfair.rounds.pseudonyms import replace_member_ids
+from layerfair.rounds.records import Publication, StoredEvaluation, UpdateInput
+
+NAME = "Zzyzx Cr\u00e9dit's"
+MARKER = b"Zzyzx"
+
+
+def list_naming_parts(admin_kit, directory):
+    """Back up the deployment, and return the keys and objects that contain the member's name."""
+    run_command(admin_kit, "backup", "create", directory)
+    entries = json.loads((directory / "backup.json").read_bytes())["entries"]
+    contents = {key: f"{key} {value}".encode() for key, value, _ in entries}
+    for path in (directory / "objects").iterdir():
+        content = path.read_bytes()
+        if path.name.startswith("archive"):
+            content = b"".join(map(zlib.decompress, split_frames(content, 0).values()))
+        contents[path.name] = content
+    return [name for name, content in contents.items() if MARKER in content]
+
+
+def get_erasure(admin):
+    (erasure,) = admin.get_json("/v1/admin/erasures")["erasures"]
+    return erasure
+
+
+def add_member(cluster):
+    run_command(cluster.admin_kit, "member", "add", NAME)
+    return next(cluster.directory.glob("members/zzyzx*"))
+
+
+def list_update_ids(admin):
+    """Return the IDs of the objects that hold stored and pending updates."""
+    manifest = admin.request("PUT", "/v1/admin/backups/list").json
+    admin.request("DELETE", "/v1/admin/backups/list")
+    entries = {key: value for key, value, _ in manifest["entries"]}
+    return {
+        json.loads(value)["reference"]["object_id"]
+        for key, value in entries.items()
+        if "update/Zzyzx" in key
+    }
+
+
+def test_erasure_leaves_no_update_and_no_name_in_any_model(tmp_path):
+    with start_release_cluster(tmp_path, server_count=3, member_count=2) as cluster:
+        admin_kit, kit = cluster.admin_kit, add_member(cluster)
+        run_command(admin_kit, "member", "rotate", NAME)
+        driver, leaver = ReleaseDriver(cluster), RawApi(kit)
+        admin, stayer_kit = driver.admin, cluster.member_kits["member-001"]
+        driver.members = [*driver.members[:2], leaver]
+        add_model(cluster, "retired")
+        old_leaver, old_stayer = (ModelApi(path, "retired") for path in (kit, stayer_kit))
+        old_stayer.wait_for_report(old_leaver.complete_round().version)
+        old_stayer.put_evaluation(old_stayer.fetch_model(), accuracy=0.25)
+        run_command(admin_kit, "models", "retire", "retired")
+        leaver.put_evaluation(leaver.fetch_model())
+        leaver.wait_for_report(leaver.complete_round("contribution").version)
+        driver.decide_candidate()
+        run_command(admin_kit, "cluster", "pause")
+        assert leaver.put_update("pending", leaver.fetch_model()).status == 200
+        old_admin = ModelApi(admin_kit, "retired")
+
+        def read_reports():
+            reports = [admin.get_json(f"/v1/{path}/1") for path in ("reports", "releases")]
+            reports += [old_admin.get_json(f"/v1/reports/1?revision={n}") for n in (1, 2)]
+            return reports
+
+        def list_update_files():
+            paths = cluster.directory.glob("servers/server-[12]/data/shards-v1/**/*")
+            return [path for path in paths if any(key in path.name for key in object_ids)]
+
+        object_ids, reports = list_update_ids(admin), read_reports()
+        assert len(object_ids) == 3
+        assert list_update_files()
+        assert len(list_naming_parts(admin_kit, tmp_path / "before")) > 10
+
+        assert "These remain" in run_command(admin_kit, "member", "erase", NAME, "--yes")
+        pseudonym = get_erasure(admin)["pseudonym"]
+        assert pseudonym in run_command(admin_kit, "member", "erase", NAME, "--yes")
+        assert leaver.request("GET", "/v1/status").status == 401
+        for command in ("add", "invite"):
+            error = run_command(admin_kit, "member", command, NAME, expected_code=1)
+            assert "is not finished" in error
+        wait_until(lambda: get_erasure(admin)["pending_reasons"])
+        assert "must publish a round" in run_command(admin_kit, "member", "erasures")
+        run_command(admin_kit, "cluster", "resume")
+        driver.members.remove(leaver)
+        driver.complete_round()
+        wait_until(lambda: not list_update_files(), timeout=180)
+
+        cluster.servers[2].kill()
+        wait_until(lambda: driver.complete_round() and get_erasure(admin)["finished_at"], 300)
+        assert get_erasure(admin)["member_id"] is None
+        assert list_naming_parts(admin_kit, tmp_path / "after") == []
+        wait_until(lambda: MARKER not in json.dumps(read_reports()).encode())
+        for before, after in zip(reports, read_reports(), strict=True):
+            assert after["members"][pseudonym] == before["members"][NAME]
+            assert after["members"].keys() - {pseudonym} == before["members"].keys() - {NAME}
+            assert after["headline"] == before["headline"]
+        assert [r["evaluation_count"] for r in read_reports()[2:]] == [1, 2]
+        audit = read_json(admin_kit, "audit")
+        assert [e["action"] for e in audit if e["details"].get("member_ids") == [pseudonym]] == [
+            f"member.{action}" for action in ("add", "rotate", "revoke", "erase")
+        ]
+        cluster.servers[2].start()
+
+        def is_index_clean(server):
+            paths = server.data_directory.glob("**/archive-index-v1.sqlite*")
+            with suppress(FileNotFoundError):
+                return not any(MARKER in path.read_bytes() for path in paths)
+
+        wait_until(lambda: all(map(is_index_clean, cluster.servers)), timeout=180)
+        run_command(admin_kit, "member", "add", NAME)
+        assert RawApi(kit).get_receipt("contribution") is None
+        assert_no_unexpected_errors(cluster)
+
+
+def test_restore_of_an_earlier_backup_erases_the_member_again_also_after_a_move(tmp_path):
+    with start_cluster(tmp_path / "source") as source:
+        RawApi(kit := add_member(source)).fetch_model()
+        assert list_naming_parts(source.admin_kit, tmp_path / "backup")
+        run_command(source.admin_kit, "member", "rotate", NAME)
+        run_command(source.admin_kit, "member", "erase", NAME, "--yes")
+    with ExitStack() as stack:
+        restored = restore_cluster(source, tmp_path / "backup", tmp_path / "new", server_count=1)
+        stack.enter_context(restored)
+        finish_move(moved := prepare_move(stack, restored, tmp_path / "moved", 1))
+        wait_until(lambda: get_erasure(RawApi(moved.admin_kit))["finished_at"])
+        assert list_naming_parts(moved.admin_kit, tmp_path / "after") == []
+        moved_kit = moved.directory / "members" / kit.name
+        assert RawApi(moved_kit).request("GET", "/v1/status").status == 401
+
+
+def test_unknown_and_enrolled_members_are_not_erased(cluster):
+    error = run_command(cluster.admin_kit, "member", "erase", "member-01", "--yes", expected_code=1)
+    assert "did you mean 'member-001'" in error
+    admin, body = RawApi(cluster.admin_kit), b'{"member_id": "member-001"}'
+    assert admin.request("POST", "/v1/admin/erasures", body).problem == (409, "conflict")
+    assert read_json(cluster.admin_kit, "member", "erasures") == []
+
+
+@pytest.mark.parametrize("member_id", ["17", "auc", "int4", "member_id"])
+def test_id_that_equals_another_string_is_replaced_only_as_an_id(member_id):
+    def create_records(name):
+        update = UpdateInput(name, "17", 0, 0.5, 1, encoding="int4")
+        rejections = {name: f"member {name!r} was removed", "other": "base_version 17 is stale"}
+        timings = {"auc": 1.0}
+        publication = Publication(
+            "17", 0, (update,), rejections, (), 1, (name,), None, None, timings
+        )
+        return publication, StoredEvaluation(name, 17, 0.5, None, 1, metrics={"auc": 0.5})
+
+    assert replace_member_ids(create_records(member_id), {member_id: "x"}) == create_records("x")
