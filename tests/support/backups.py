@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 from support.commands import run_command
 
 from layerfair.admin.access import save_access_list
+from layerfair.admin.encrypted_backup import verify_encrypted_backup
 from layerfair.admin.old_servers import list_announced_urls
 from layerfair.admin.session import open_session
 from layerfair.backup.manifest import open_backup
@@ -35,9 +36,13 @@ class RestoredCluster(LocalCluster):
             self.source_credential = None
 
 
-def reserve_old_addresses(source, backup_directory):
+def reserve_old_addresses(source, backup_directory, identity_path=None):
     """Keep other tests off the ports to which the restored servers send their seal."""
-    manifest, reservations = open_backup(backup_directory).manifest, []
+    reservations = []
+    if identity_path:
+        manifest = verify_encrypted_backup(backup_directory, identity_path, lambda *_: None)
+    else:
+        manifest = open_backup(backup_directory).manifest
     for url in list_announced_urls(
         Deployment(source.directory), manifest, manifest.build_snapshot()
     ):
@@ -50,7 +55,8 @@ def restore_cluster(
     source, backup_directory, directory, *options, server_count=None, restores_access=True
 ):
     """With `restores_access`, the source's kits work once the result is ready."""
-    old_reservations = reserve_old_addresses(source, backup_directory)
+    identity_path = options[options.index("--identity") + 1] if "--identity" in options else None
+    old_reservations = reserve_old_addresses(source, backup_directory, identity_path)
     reservations = reserve_free_blocks(server_count) if server_count else {}
     for port in reservations:
         options += ("--server", f"{LOOPBACK_HOST}:{port}")
@@ -63,9 +69,9 @@ def restore_cluster(
     return cluster
 
 
-def rehearse_restore(source, backup_directory, directory, base_port=None):
+def rehearse_restore(source, backup_directory, directory, base_port=None, options=()):
     reservations = {} if base_port else reserve_free_blocks(1)
     arguments = ("--from", source.directory, "--directory", directory)
     arguments += ("--server", f"{LOOPBACK_HOST}:{base_port or min(reservations)}")
-    run_command(None, "backup", "rehearse", backup_directory, *arguments)
+    run_command(None, "backup", "rehearse", backup_directory, *arguments, *options)
     return LocalCluster(Deployment(directory.absolute()), reservations.values(), is_new=True)

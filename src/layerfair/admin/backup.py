@@ -3,7 +3,7 @@
 import shutil
 import time
 import uuid
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
@@ -15,8 +15,11 @@ from layerfair._support.files import create_directory, sync_path
 from layerfair._support.serialization import decode_json
 from layerfair.admin.access import save_access_list
 from layerfair.admin.session import AdminSession, open_session
+from layerfair.backup.encryption import encrypt_bytes, load_recipients, open_encrypted_file
 from layerfair.backup.manifest import (
     CHECKSUMS_NAME,
+    ENCRYPTED_SUFFIX,
+    MANIFEST_NAME,
     OBJECTS_NAME,
     Backup,
     Manifest,
@@ -29,7 +32,7 @@ from layerfair.backup.manifest import (
 from layerfair.backup.seal_order import encode_backup_message
 from layerfair.client.call import Call
 from layerfair.client.errors import ApiError, AuthenticationError
-from layerfair.client.file_download import download_file
+from layerfair.client.file_download import download_file, stream_download
 from layerfair.client.state import lock_file
 from layerfair.cluster.locks import LOCK_FILE_NAME
 from layerfair.cluster.provisioning import Deployment
@@ -55,7 +58,7 @@ _RELEASE_TIMEOUT_SECONDS = 10.0
 _LOSS_RETRY_DELAYS = (0, 3, 7)
 
 
-def _map_objects(
+def map_objects(
     process: Callable[[ObjectReference], Result],
     references: Iterable[ObjectReference],
     on_progress: ProgressCallback,
@@ -99,11 +102,11 @@ def _claim_directory(directory: Path) -> Iterator[None]:
     (directory / LOCK_FILE_NAME).unlink(missing_ok=True)
 
 
-def _reserve_space(directory: Path, manifest: Manifest) -> None:
+def _reserve_space(directory: Path, manifest: Manifest, suffix: str) -> None:
     """Delete what an interrupted attempt copied and this one does not need."""
-    sizes = {
-        directory / get_object_name(reference): reference.size for reference in manifest.objects
-    }
+    sizes = {directory / (get_object_name(r) + suffix): r.size for r in manifest.objects}
+    for path in directory.glob(f"{MANIFEST_NAME}*"):
+        path.unlink()
     for path in set((directory / OBJECTS_NAME).iterdir()) - sizes.keys():
         path.unlink()
     required_bytes = sum(size for path, size in sizes.items() if not path.exists())
@@ -132,9 +135,16 @@ class SnapshotSource:
     def _target(self) -> str:
         return f"/v1/admin/backups/{self.backup_id}"
 
-    def download_object(self, reference: ObjectReference, path: Path) -> str:
+    def download_object(
+        self, reference: ObjectReference, path: Path, recipients: Sequence[str] = ()
+    ) -> str:
+        """Return the SHA-256 digest of the file, which is encrypted if there are `recipients`."""
         source = f"{self._target}/objects/{reference.object_id}"
-        return download_file(self.session.transport, source, reference.size, path)
+        if not recipients:
+            return download_file(self.session.transport, source, reference.size, path)
+        with open_encrypted_file(path, recipients) as write:
+            stream_download(self.session.transport, source, reference.size, write)
+        return compute_file_digest(path)
 
     def copy_snapshot(
         self,
@@ -156,7 +166,7 @@ class SnapshotSource:
         for delay in _LOSS_RETRY_DELAYS:
             time.sleep(delay)
             manifest = self.take_snapshot()
-            results = _map_objects(copy_unless_lost, select_objects(manifest), on_progress)
+            results = map_objects(copy_unless_lost, select_objects(manifest), on_progress)
             if not (lost := set(filter(None, results))):
                 return CopiedSnapshot(manifest, [])
         for name, snapshot in manifest.build_model_snapshots(includes_retired=False).items():
@@ -187,14 +197,18 @@ class SnapshotSource:
 
 
 def create_backup(
-    session: AdminSession, directory: Path, on_progress: ProgressCallback
+    session: AdminSession,
+    directory: Path,
+    on_progress: ProgressCallback,
+    recipients: Sequence[str] = (),
 ) -> CopiedSnapshot:
-    """Copy a snapshot and its objects into the backup directory.
+    """Copy a snapshot and its objects into the backup directory, encrypted to any `recipients`.
 
     Objects are immutable, so the intact copies of an interrupted attempt are reused.
     """
+    recipients = load_recipients(recipients)
     with _claim_directory(directory):
-        copied = _write_backup(session, directory, on_progress)
+        copied = _write_backup(session, directory, on_progress, recipients)
     # For the restore of an earlier backup. Servers before 0.3 have no list of credentials.
     with suppress(LayerfairError, OSError):
         save_access_list(session)
@@ -202,9 +216,14 @@ def create_backup(
 
 
 def create_sealed_backup(
-    deployment: Deployment, directory: Path, timeout: float, on_progress: ProgressCallback
+    deployment: Deployment,
+    directory: Path,
+    timeout: float,
+    on_progress: ProgressCallback,
+    recipients: Sequence[str] = (),
 ) -> CopiedSnapshot:
     """Back up a permanently sealed deployment, which accepts only its authority's signature."""
+    recipients = load_recipients(recipients)
     authority = load_authority(deployment.authority_directory)
     message = encode_backup_message(read_deployment_id(deployment.load_server_configs()[0]))
     urls = [server.url for server in deployment.list_addresses()]
@@ -214,7 +233,7 @@ def create_sealed_backup(
         with open_session(kit.directory, timeout) as session:
             session.transport.pool.probe_path = "/healthz"  # A sealed server is never ready.
             try:
-                return _write_backup(session, directory, on_progress)
+                return _write_backup(session, directory, on_progress, recipients)
             except AuthenticationError:
                 raise ConfigurationError(
                     f"the servers at {', '.join(urls)} are not sealed; omit --sealed"
@@ -222,25 +241,35 @@ def create_sealed_backup(
 
 
 def _write_backup(
-    session: AdminSession, directory: Path, on_progress: ProgressCallback
+    session: AdminSession, directory: Path, on_progress: ProgressCallback, recipients: Sequence[str]
 ) -> CopiedSnapshot:
+    suffix = ENCRYPTED_SUFFIX if recipients else ""
     source, digests = SnapshotSource(session, uuid.uuid4().hex), dict[str, str]()
     received_lines = set((directory / _INCOMPLETE_NAME).read_text(errors="replace").splitlines())
 
+    def get_name(reference: ObjectReference) -> str:
+        return get_object_name(reference) + suffix
+
+    def format_line(name: str, digest: str) -> str:
+        return " ".join([digest, name, *recipients])
+
     def select_objects(manifest: Manifest) -> list[ObjectReference]:
-        _reserve_space(directory, manifest)
-        return [r for r in manifest.objects if get_object_name(r) not in digests]
+        _reserve_space(directory, manifest, suffix)
+        return [r for r in manifest.objects if get_name(r) not in digests]
 
     def copy_object(reference: ObjectReference) -> None:
-        path = directory / (name := get_object_name(reference))
-        if path.exists() and f"{(digest := compute_file_digest(path))} {name}" in received_lines:
+        path = directory / (name := get_name(reference))
+        if (
+            path.exists()
+            and format_line(name, digest := compute_file_digest(path)) in received_lines
+        ):
             digests[name] = digest
             return
         partial_path = path.with_suffix(".part")
         try:
-            digests[name] = source.download_object(reference, partial_path)
+            digests[name] = source.download_object(reference, partial_path, recipients)
             with (directory / _INCOMPLETE_NAME).open("a") as file:
-                file.write(f"{digests[name]} {name}\n")
+                file.write(f"{format_line(name, digests[name])}\n")
             partial_path.rename(path)
         finally:
             partial_path.unlink(missing_ok=True)
@@ -250,12 +279,13 @@ def _write_backup(
     finally:
         source.release_hold()
     sync_path(directory / OBJECTS_NAME)
-    names = map(get_object_name, copied.manifest.objects)
-    complete_backup(directory, encode_manifest(copied.manifest), {n: digests[n] for n in names})
+    names, content = map(get_name, copied.manifest.objects), encode_manifest(copied.manifest)
+    content = encrypt_bytes(content, recipients) if recipients else content
+    complete_backup(directory, content, {name: digests[name] for name in names}, suffix)
     return copied
 
 
 def verify_backup(directory: Path, on_progress: ProgressCallback) -> Backup:
     backup = open_backup(directory)
-    list(_map_objects(backup.get_verified_path, backup.manifest.objects, on_progress))
+    list(map_objects(backup.get_verified_path, backup.manifest.objects, on_progress))
     return backup

@@ -21,6 +21,7 @@ from layerfair.storage.layout import ObjectReference
 MANIFEST_NAME = "backup.json"
 CHECKSUMS_NAME = "SHA256SUMS"
 OBJECTS_NAME = "objects"
+ENCRYPTED_SUFFIX = ".age"  # In an encrypted backup, of every file but the checksums.
 FORMAT_VERSION: Literal[5] = 5
 
 
@@ -71,13 +72,15 @@ def compute_file_digest(path: Path) -> str:
         return hashlib.file_digest(file, "sha256").hexdigest()
 
 
-def complete_backup(directory: Path, manifest_content: bytes, digests: Mapping[str, str]) -> None:
+def complete_backup(
+    directory: Path, manifest_content: bytes, digests: Mapping[str, str], suffix: str = ""
+) -> None:
     """Write the manifest and then the checksums, which mark the backup as complete.
 
     `digests` has the name of every object, and those files must be durable.
     """
-    replace_file(directory / MANIFEST_NAME, manifest_content)
-    digests = {MANIFEST_NAME: hashlib.sha256(manifest_content).hexdigest(), **digests}
+    replace_file(directory / (manifest_name := MANIFEST_NAME + suffix), manifest_content)
+    digests = {manifest_name: hashlib.sha256(manifest_content).hexdigest(), **digests}
     lines = (f"{digest}  {name}\n" for name, digest in digests.items())
     replace_file(directory / CHECKSUMS_NAME, "".join(lines).encode())
 
@@ -89,10 +92,10 @@ class Backup:
     digests: dict[str, str]
 
     def get_verified_path(self, reference: ObjectReference) -> Path:
-        return _verify_file(self.directory, get_object_name(reference), self.digests)
+        return verify_file(self.directory, get_object_name(reference), self.digests)
 
 
-def _verify_file(directory: Path, name: str, digests: Mapping[str, str]) -> Path:
+def verify_file(directory: Path, name: str, digests: Mapping[str, str]) -> Path:
     path = directory / name
     if not path.is_file():
         raise ConfigurationError(f"the backup is damaged: {path} is missing")
@@ -104,15 +107,31 @@ def _verify_file(directory: Path, name: str, digests: Mapping[str, str]) -> Path
     return path
 
 
-def open_backup(directory: Path) -> Backup:
-    """Verify and read the manifest. Objects are verified when their path is requested."""
+def read_digests(directory: Path) -> dict[str, str]:
     if not (directory / CHECKSUMS_NAME).is_file():
         raise ConfigurationError(
             f"{directory} is not a complete backup: {CHECKSUMS_NAME} is missing"
         )
     lines = (directory / CHECKSUMS_NAME).read_text(errors="replace").splitlines()
-    digests = {name: digest for digest, _, name in (line.partition("  ") for line in lines)}
-    content = _verify_file(directory, MANIFEST_NAME, digests).read_bytes()
+    return {name: digest for digest, _, name in (line.partition("  ") for line in lines)}
+
+
+def is_encrypted(digests: Mapping[str, str]) -> bool:
+    return MANIFEST_NAME + ENCRYPTED_SUFFIX in digests
+
+
+def open_backup(directory: Path) -> Backup:
+    """Verify and read the manifest. Objects are verified when their path is requested."""
+    if is_encrypted(digests := read_digests(directory)):
+        raise ConfigurationError(
+            f"the backup in {directory} is encrypted; pass --identity with a private key's file"
+        )
+    content = verify_file(directory, MANIFEST_NAME, digests).read_bytes()
+    return Backup(directory, decode_manifest(content, directory), digests)
+
+
+def decode_manifest(content: bytes, directory: Path) -> Manifest:
+    """Return the manifest in the current format."""
     manifest = decode_stored_json(Manifest, content, f"the backup in {directory}")
     pinned = {}
     if manifest.format_version == 2:
@@ -123,5 +142,4 @@ def open_backup(directory: Path) -> Backup:
         (*upgrade_entry(key, pinned[key].decode() if key in pinned else value), revision)
         for key, value, revision in manifest.entries
     )
-    upgraded = replace(manifest, format_version=FORMAT_VERSION, entries=entries)
-    return Backup(directory, upgraded, digests)
+    return replace(manifest, format_version=FORMAT_VERSION, entries=entries)

@@ -2,7 +2,7 @@
 
 import shlex
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -17,7 +17,7 @@ from layerfair.cli.status import describe_lost_rounds
 if TYPE_CHECKING:
     from layerfair.admin.backup import CopiedSnapshot
     from layerfair.admin.restore import RestoreResult
-    from layerfair.backup.manifest import Manifest
+    from layerfair.backup.manifest import Backup, Manifest
     from layerfair.cluster.provisioning import Deployment
 
 app = typer.Typer(no_args_is_help=True, help="Create, verify, rehearse and restore backups.")
@@ -26,6 +26,9 @@ _BACKUP_TIMEOUT_SECONDS = 120.0
 BackupDirectory = Annotated[Path, typer.Argument(metavar="BACKUP_DIRECTORY", file_okay=False)]
 OutputDirectory = Annotated[
     Path, typer.Option(help="The output directory, for the new deployment.")
+]
+IdentityPath = Annotated[
+    Path | None, typer.Option("--identity", help="The private key's file, for an encrypted backup.")
 ]
 SourceDirectory = Annotated[
     Path,
@@ -42,6 +45,19 @@ def show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
     with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
         task = progress.add_task(description, total=None)
         yield lambda completed, total: progress.update(task, completed=completed, total=total)
+
+
+@contextmanager
+def _open_backup(
+    directory: Path, identity_path: Path | None, output_directory: Path
+) -> Iterator["Backup"]:
+    from layerfair.admin.encrypted_backup import open_verified_backup
+
+    with ExitStack() as stack:
+        with show_progress("Verifying") as on_progress:
+            opening = open_verified_backup(directory, identity_path, output_directory, on_progress)
+            backup = stack.enter_context(opening)
+        yield backup
 
 
 def _describe_backup(manifest: "Manifest") -> str:
@@ -74,6 +90,13 @@ def create_backup(
             "servers accept no kit.",
         ),
     ] = None,
+    recipients: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--recipient",
+            help="Encrypt to this age or SSH public key, or to those in this file. Repeatable.",
+        ),
+    ] = None,
 ) -> None:
     """Back up a running deployment. If it is interrupted, the same command resumes."""
     from layerfair.admin import backup
@@ -82,25 +105,51 @@ def create_backup(
     if sealed_directory:
         with show_progress("Copying") as on_progress:
             deployment = Deployment(sealed_directory)
-            copied = backup.create_sealed_backup(deployment, directory, timeout, on_progress)
+            copied = backup.create_sealed_backup(
+                deployment, directory, timeout, on_progress, recipients or ()
+            )
     else:
         with connect(kit, timeout) as session, show_progress("Copying") as on_progress:
-            copied = backup.create_backup(session, directory, on_progress)
+            copied = backup.create_backup(session, directory, on_progress, recipients or ())
+    secrecy = "holds members' individual updates: keep it secret"
+    if recipients:
+        secrecy = "is encrypted, and cannot be restored without a recipient's private key"
     typer.echo(
         f"Backed up {_describe_backup(copied.manifest)}.\n"
-        f"{directory} holds members' individual updates: keep it secret. "
+        f"{directory} {secrecy}. "
         "A restore also needs the directory that `layerfair init` wrote."
     )
     report_losses(copied)
 
 
-@app.command("verify")
-def verify_backup(directory: BackupDirectory) -> None:
-    """Check every file of a backup against its checksum."""
-    from layerfair.admin import backup
+@app.command("keygen")
+def generate_key(path: Annotated[Path, typer.Argument(metavar="IDENTITY_FILE")]) -> None:
+    """Write a new private key for encrypted backups, and print its public key."""
+    from layerfair.backup.encryption import generate_identity
 
+    typer.echo(generate_identity(path))
+
+
+@app.command("verify")
+def verify_backup(directory: BackupDirectory, identity_path: IdentityPath = None) -> None:
+    """Check every file of a backup against its checksum. With --identity, also decrypt it."""
+    from layerfair.admin import backup, encrypted_backup
+    from layerfair.backup.manifest import is_encrypted, read_digests
+
+    if not identity_path and is_encrypted(read_digests(directory)):
+        file_count = encrypted_backup.verify_encrypted_files(directory)
+        typer.echo(
+            f"All {file_count} encrypted files match their checksums. They were not decrypted: "
+            "pass --identity to check that your key opens them."
+        )
+        return
     with show_progress("Verifying") as on_progress:
-        manifest = backup.verify_backup(directory, on_progress).manifest
+        if identity_path:
+            manifest = encrypted_backup.verify_encrypted_backup(
+                directory, identity_path, on_progress
+            )
+        else:
+            manifest = backup.verify_backup(directory, on_progress).manifest
     typer.echo(f"The backup is intact: {_describe_backup(manifest)}.")
 
 
@@ -144,18 +193,18 @@ def rehearse_restore(
     directory: OutputDirectory,
     servers: options.Servers,
     source_directory: SourceDirectory = Path("deployment"),
+    identity_path: IdentityPath = None,
 ) -> None:
     """Test a backup on separate servers, with their own authority and kits.
 
     It changes neither the running deployment nor its directory.
     """
-    from layerfair.admin import backup, rehearsal
+    from layerfair.admin import rehearsal
     from layerfair.cluster.provisioning import Deployment
 
     addresses, source = options.parse_servers(servers or []), Deployment(source_directory)
-    with show_progress("Verifying") as on_progress:
-        verified = backup.verify_backup(backup_directory, on_progress)
-    deployment = rehearsal.provision_rehearsal(directory, verified, source, addresses)
+    with _open_backup(backup_directory, identity_path, directory) as verified:
+        deployment = rehearsal.provision_rehearsal(directory, verified, source, addresses)
     typer.echo(
         f"Prepared a rehearsal of the backup of {_describe_backup(verified.manifest)}.\n"
         f"It accepts only the kits in {deployment.directory}."
@@ -184,19 +233,19 @@ def restore_backup(
             help="Permanently seal old servers that still run, and take their final access list.",
         ),
     ] = False,
+    identity_path: IdentityPath = None,
 ) -> None:
     """Replace a deployment by one that starts from a backup. Members' credentials stay valid.
 
     Without --server, it has the same servers as before. To test a backup, use `backup rehearse`.
     """
-    from layerfair.admin import backup, restore
+    from layerfair.admin import restore
     from layerfair.cluster.provisioning import Deployment
 
     addresses = options.parse_servers(servers or [])
-    with show_progress("Verifying") as on_progress:
-        verified = backup.verify_backup(backup_directory, on_progress)
     plan = restore.RestorePlan(Deployment(source_directory), addresses, last_version, seals_running)
-    result = restore.provision_restore(directory, verified, plan)
+    with _open_backup(backup_directory, identity_path, directory) as verified:
+        result = restore.provision_restore(directory, verified, plan)
     typer.echo(
         f"The backup of {_describe_backup(verified.manifest)}, continues as version "
         f"{result.first_version}."

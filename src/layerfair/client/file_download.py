@@ -2,6 +2,7 @@
 
 import hashlib
 import uuid
+from collections.abc import Callable
 from pathlib import Path
 
 from layerfair._support.files import sync_descriptor
@@ -13,27 +14,35 @@ _BLOCK_BYTES = 1 << 20
 _STALL_TIMEOUT_SECONDS = 60.0
 
 
+def stream_download(
+    transport: Transport, target: str, size: int, write: Callable[[memoryview], object]
+) -> str:
+    """Pass each of the `size` bytes at `target` to `write` once, and return their SHA-256."""
+    digest, buffer, offset = hashlib.sha256(), memoryview(bytearray(_BLOCK_BYTES)), 0
+    request_id = uuid.uuid4().hex  # All attempts share one audit entry.
+
+    def attempt_download(call: Call) -> None:
+        nonlocal offset
+        if offset == size:
+            return
+        with call.open_response(
+            "GET",
+            f"{target}?offset={offset}&request_id={request_id}",
+            stall_timeout=_STALL_TIMEOUT_SECONDS,
+        ) as connection:
+            while offset < size:
+                write(block := buffer[: connection.read_into(buffer[: size - offset])])
+                digest.update(block)
+                call.record_offset(offset := offset + len(block))
+
+    transport.execute(f"GET {target}", attempt_download, timeout=None)
+    return digest.hexdigest()
+
+
 def download_file(transport: Transport, target: str, size: int, path: Path) -> str:
     """Write the `size` bytes at `target` to `path` durably, and return their SHA-256 digest."""
-    digest, buffer = hashlib.sha256(), memoryview(bytearray(_BLOCK_BYTES))
-    request_id = uuid.uuid4().hex  # All attempts share one audit entry.
     with path.open("wb") as file:
-
-        def attempt_download(call: Call) -> None:
-            if file.tell() == size:
-                return
-            with call.open_response(
-                "GET",
-                f"{target}?offset={file.tell()}&request_id={request_id}",
-                stall_timeout=_STALL_TIMEOUT_SECONDS,
-            ) as connection:
-                while file.tell() < size:
-                    block = buffer[: connection.read_into(buffer[: size - file.tell()])]
-                    file.write(block)
-                    digest.update(block)
-                    call.record_offset(file.tell())
-
-        transport.execute(f"GET {target}", attempt_download, timeout=None)
+        digest = stream_download(transport, target, size, file.write)
         file.flush()
         sync_descriptor(file.fileno())
-    return digest.hexdigest()
+    return digest
