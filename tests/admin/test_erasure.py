@@ -4,6 +4,7 @@ import json
 import zlib
 from contextlib import ExitStack, suppress
 
+import numpy as np
 import pytest
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
@@ -13,7 +14,9 @@ from support.moves import finish_move, prepare_move
 from support.raw_api import RawApi, assert_no_unexpected_errors
 from support.raw_releases import ReleaseDriver, start_release_cluster
 
+from layerfair import Client, Evaluation
 from layerfair.archive.frames import split_frames
+from layerfair.client import ApiError, Transport
 from layerfair.rounds.pseudonyms import replace_member_ids
 from layerfair.rounds.records import Publication, StoredEvaluation, UpdateInput
 
@@ -34,9 +37,22 @@ def list_naming_parts(admin_kit, directory):
     return [name for name, content in contents.items() if MARKER in content]
 
 
-def get_erasure(admin):
-    (erasure,) = admin.get_json("/v1/admin/erasures")["erasures"]
+def fetch_json(kit, path):
+    with Transport(kit) as transport:
+        return transport.request_json("GET", path)
+
+
+def get_erasure(admin_kit):
+    (erasure,) = fetch_json(admin_kit, "/v1/admin/erasures")["erasures"]
     return erasure
+
+
+def complete_round(client):
+    model, evaluation = client.fetch_model(), Evaluation(0.5, 0.8, 100)
+    weights = {name: tensor + np.float32(1e-3) for name, tensor in model.weights.items()}
+    receipt = client.submit_update(model, weights, evaluation)
+    model = client.fetch_model(after_version=receipt.round_number - 1)
+    client.submit_evaluation(model, evaluation)
 
 
 def add_member(cluster):
@@ -73,15 +89,14 @@ def test_erasure_leaves_no_update_and_no_name_in_any_model(tmp_path):
         driver.decide_candidate()
         run_command(admin_kit, "cluster", "pause")
         assert leaver.put_update("pending", leaver.fetch_model()).status == 200
-        old_admin = ModelApi(admin_kit, "retired")
 
         def read_reports():
-            reports = [admin.get_json(f"/v1/{path}/1") for path in ("reports", "releases")]
-            reports += [old_admin.get_json(f"/v1/reports/1?revision={n}") for n in (1, 2)]
-            return reports
+            paths = ["reports/1", "releases/1"]
+            paths += [f"models/retired/reports/1?revision={number}" for number in (1, 2)]
+            return [fetch_json(admin_kit, f"/v1/{path}") for path in paths]
 
         def list_update_files():
-            paths = cluster.directory.glob("servers/server-[12]/data/shards-v1/**/*")
+            paths = cluster.directory.glob("servers/*/data/shards-v1/**/*")
             return [path for path in paths if any(key in path.name for key in object_ids)]
 
         object_ids, reports = list_update_ids(admin), read_reports()
@@ -90,34 +105,41 @@ def test_erasure_leaves_no_update_and_no_name_in_any_model(tmp_path):
         assert len(list_naming_parts(admin_kit, tmp_path / "before")) > 10
 
         assert "These remain" in run_command(admin_kit, "member", "erase", NAME, "--yes")
-        pseudonym = get_erasure(admin)["pseudonym"]
+        pseudonym = get_erasure(admin_kit)["pseudonym"]
         assert pseudonym in run_command(admin_kit, "member", "erase", NAME, "--yes")
         assert leaver.request("GET", "/v1/status").status == 401
         for command in ("add", "invite"):
             error = run_command(admin_kit, "member", command, NAME, expected_code=1)
             assert "is not finished" in error
-        wait_until(lambda: get_erasure(admin)["pending_reasons"])
+        wait_until(lambda: get_erasure(admin_kit)["pending_reasons"])
         assert "must publish a round" in run_command(admin_kit, "member", "erasures")
         run_command(admin_kit, "cluster", "resume")
         driver.members.remove(leaver)
         driver.complete_round()
         wait_until(lambda: not list_update_files(), timeout=180)
 
-        cluster.servers[2].kill()
-        wait_until(lambda: driver.complete_round() and get_erasure(admin)["finished_at"], 300)
-        assert get_erasure(admin)["member_id"] is None
+        name = wait_until(lambda: fetch_json(admin_kit, "/v1/status")["coordinator"])
+        coordinator = next(s for s in cluster.servers if s.config.address.name == name)
+        coordinator.kill()
+        with Client(stayer_kit) as client:
+            wait_until(lambda: complete_round(client) or get_erasure(admin_kit)["finished_at"], 400)
+        assert get_erasure(admin_kit)["member_id"] is None
         assert list_naming_parts(admin_kit, tmp_path / "after") == []
-        wait_until(lambda: MARKER not in json.dumps(read_reports()).encode())
-        for before, after in zip(reports, read_reports(), strict=True):
+
+        def read_erased_reports():
+            return None if MARKER in json.dumps(current := read_reports()).encode() else current
+
+        erased_reports = wait_until(read_erased_reports)
+        for before, after in zip(reports, erased_reports, strict=True):
             assert after["members"][pseudonym] == before["members"][NAME]
             assert after["members"].keys() - {pseudonym} == before["members"].keys() - {NAME}
             assert after["headline"] == before["headline"]
-        assert [r["evaluation_count"] for r in read_reports()[2:]] == [1, 2]
+        assert [r["evaluation_count"] for r in erased_reports[2:]] == [1, 2]
         audit = read_json(admin_kit, "audit")
         assert [e["action"] for e in audit if e["details"].get("member_ids") == [pseudonym]] == [
             f"member.{action}" for action in ("add", "rotate", "revoke", "erase")
         ]
-        cluster.servers[2].start()
+        coordinator.start()
 
         def is_index_clean(server):
             paths = server.data_directory.glob("**/archive-index-v1.sqlite*")
@@ -126,7 +148,8 @@ def test_erasure_leaves_no_update_and_no_name_in_any_model(tmp_path):
 
         wait_until(lambda: all(map(is_index_clean, cluster.servers)), timeout=180)
         run_command(admin_kit, "member", "add", NAME)
-        assert RawApi(kit).get_receipt("contribution") is None
+        with pytest.raises(ApiError, match="contribution"):
+            fetch_json(kit, "/v1/updates/contribution")
         assert_no_unexpected_errors(cluster)
 
 
@@ -140,7 +163,7 @@ def test_restore_of_an_earlier_backup_erases_the_member_again_also_after_a_move(
         restored = restore_cluster(source, tmp_path / "backup", tmp_path / "new", server_count=1)
         stack.enter_context(restored)
         finish_move(moved := prepare_move(stack, restored, tmp_path / "moved", 1))
-        wait_until(lambda: get_erasure(RawApi(moved.admin_kit))["finished_at"])
+        wait_until(lambda: get_erasure(moved.admin_kit)["finished_at"])
         assert list_naming_parts(moved.admin_kit, tmp_path / "after") == []
         moved_kit = moved.directory / "members" / kit.name
         assert RawApi(moved_kit).request("GET", "/v1/status").status == 401

@@ -36,6 +36,7 @@ OTHER_RECORD_TYPES: dict[str, tuple[Any, str]] = {
 }
 MEMBER_KEY_PREFIXES = (
     keys.CANDIDATE_EVALUATIONS,
+    keys.COMPARISONS,
     keys.LATEST_EVALUATIONS,
     keys.LATEST_FAILURES,
     keys.REFUSALS,

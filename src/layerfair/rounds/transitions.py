@@ -219,9 +219,9 @@ def commit_round(
     last_known = select_needed_scores(earlier.last_known, enrolled_ids, evaluations)
     recent_evaluations = (*list_latest_evaluations(details), *evaluations)
     versions = _find_last_evaluated_versions(record, previous, recent_evaluations)
-    revoked_ids = {member.member_id for member in members}.difference(
-        enrolled_ids, (entry.member_id for entry in evaluations)
-    )
+    # An erased member has no record, so its scores are not carried forward.
+    all_revoked_ids = {member.member_id for member in members}.difference(enrolled_ids)
+    revoked_ids = all_revoked_ids.difference(entry.member_id for entry in evaluations)
     present_ids = {entry.member_id for entry in evaluations}
     present_ids |= record.publication.participant_ids if record.publication else set()
     commitment = Commitment(
@@ -243,7 +243,7 @@ def commit_round(
         evaluation_counts=earlier.evaluation_counts,
         revoked_scores={
             key: earlier.last_known[key]
-            for key in sorted(earlier.last_known.keys() - set(enrolled_ids))
+            for key in sorted(earlier.last_known.keys() & all_revoked_ids)
         },
         is_aborted=should_abort_round(state, evaluations),
         refusal_codes={
