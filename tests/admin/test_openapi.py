@@ -150,9 +150,6 @@ def call_statistics_and_invitation_routes(admin, members):
     approved = [credential | {"member_id": "a"}]
     admin.send_json("POST", "/v1/admin/invitations/approve", {"members": approved})
     admin.send_json("POST", "/v1/admin/invitations/withdraw", {"member_ids": ["b"]})
-    for path in ("members/revoke", "erasures"):
-        admin.send_json("POST", f"/v1/admin/{path}", {"member_id": "a"})
-    admin.request("GET", "/v1/admin/erasures")
 
 
 def test_responses_of_every_route_match_the_description(cluster):
@@ -252,6 +249,8 @@ def test_responses_of_every_route_match_the_description(cluster):
     closed = member.put_update("second", model).json["round_number"]
     wait_until(lambda: admin.get_json("/v1/status")["open_round"] > closed)
     admin.request("POST", f"/v1/admin/rounds/{closed}/reject")
+    admin.send_json("POST", "/v1/admin/erasures", {"member_id": revoked.member_id})
+    admin.request("GET", "/v1/admin/erasures")
     unchanged = {"credential_hash": hash_credential(admin.kit.credential)}
     admin.send_json("PUT", "/v1/admin/credential", unchanged)
 
