@@ -141,6 +141,7 @@ def run_campaign(arguments):
             ) as workload,
         ):
             trials, failures = inject_schedule(arguments, testbed, workload, models)
+            models.start_audits()
         # A failed trial does not restart the servers that it has killed.
         server = max(testbed.servers, key=lambda server: server.is_running())
         try:

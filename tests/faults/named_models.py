@@ -2,8 +2,9 @@
 
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from faults.scenarios import PROGRESS_TIMEOUT_SECONDS
@@ -37,8 +38,11 @@ else:
 @dataclass
 class NamedModels:
     admin_kit: Path
-    workloads: list
-    torch_members: list
+    pool: ThreadPoolExecutor
+    workloads: list = field(default_factory=list)
+    torch_members: list = field(default_factory=list)
+    stacks: list = field(default_factory=list)
+    audits: list = field(default_factory=list)
 
     def wait_for_rounds(self):
         """Wait until every model has published another version."""
@@ -52,6 +56,10 @@ class NamedModels:
         assert [process.poll() for process in self.torch_members] == [None, None]
         status = read_json(self.admin_kit, "status", "--model", "torch", "--timeout", 60)
         return status["committed_version"]
+
+    def start_audits(self):
+        """End the workloads. Their audits run beside that of the default model."""
+        self.audits = [self.pool.submit(stack.pop_all().close) for stack in self.stacks]
 
     def list_failures(self):
         """Check the histories, once the workloads have ended."""
@@ -67,8 +75,8 @@ class NamedModels:
 @contextmanager
 def train_named_models(testbed, parameter_counts, seed):
     cluster, kits = testbed.cluster, list(testbed.cluster.member_kits.values())[:_MEMBER_COUNT]
-    models = NamedModels(cluster.admin_kit, [], [])
-    with ExitStack() as stack:
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        models = NamedModels(cluster.admin_kit, pool)
         for count in parameter_counts:
             add_model(cluster, name := f"size-{count}", *_OPTIONS, weights=create_weights(count))
             workload = Workload(
@@ -78,7 +86,8 @@ def train_named_models(testbed, parameter_counts, seed):
                 _UPLOAD_INTERVAL_SECONDS,
                 model_name=name,
             )
-            models.workloads.append(stack.enter_context(workload))
+            models.stacks.append(stack.enter_context(ExitStack()))
+            models.workloads.append(models.stacks[-1].enter_context(workload))
         if parameter_counts:
             command, path = [sys.executable, "-c", _TORCH_PROGRAM], "torch.safetensors"
             subprocess.run([*command, testbed.directory / path], check=True)
@@ -90,3 +99,5 @@ def train_named_models(testbed, parameter_counts, seed):
                 stack.callback(models.torch_members[-1].kill)
         models.wait_for_rounds()
         yield models
+        for audit in models.audits:
+            audit.result()
