@@ -5,11 +5,13 @@ from contextlib import ExitStack
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
+from support.injection import Injector
 from support.members import EVALUATION, publish_next_version
 from support.models import add_model, connect_to_model
 from support.moves import finish_move, prepare_move
 
 from layerfair import Client
+from layerfair.archive.index import ArchiveIndex, get_index_directory
 
 
 def train_model(cluster, model_name, member_id="member-001"):
@@ -98,3 +100,29 @@ def test_move_carries_every_model_and_its_pending_updates(tmp_path):
         with Client(member.kit.directory, model_name="second") as client:
             client.submit_evaluation(client.fetch_model(1, timeout=60), EVALUATION)
         wait_until(lambda: member.get_receipt("pending")["state"] == "committed")
+
+
+def test_each_model_has_its_own_archive_also_after_a_disk_is_lost(tmp_path, monkeypatch):
+    constants = {"EVALUATION_WINDOW_ROUNDS": 1, "_BATCH_ROUNDS": 2}
+    constants = {f"coordinator.archiving.{name}": value for name, value in constants.items()}
+    Injector(tmp_path, monkeypatch, constants=constants)
+    with start_cluster(tmp_path, server_count=3, round_seconds=0.05, max_staleness=0) as cluster:
+        add_model(cluster, "second")
+        digests = {}
+        for name in ("second", "default"):
+            member = connect_to_model(cluster, name)[0]
+            digests[name] = member.complete_round(f"first-of-{name}").digest
+            for _ in range(3):
+                member.complete_round()
+            index = ArchiveIndex(get_index_directory(cluster.servers[0].data_directory, name))
+            wait_until(index.get_watermark)
+        run_command(cluster.admin_kit, "models", "retire", "second")
+        cluster.servers[0].kill()
+        cluster.servers[0].wipe()
+        cluster.servers[0].start()
+        run_command(cluster.admin_kit, "cluster", "wait")
+        for name, other_name in (("second", "default"), ("default", "second")):
+            member = connect_to_model(cluster, name)[0]
+            assert member.wait_for_report(1)["digest"] == digests[name]
+            assert member.get_receipt(f"first-of-{name}")["state"] == "committed"
+            assert member.get_receipt(f"first-of-{other_name}") is None
