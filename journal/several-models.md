@@ -29,3 +29,21 @@ An unreadable checkpoint of one model holds only the objects that precede its pu
   could read the retired state before it was cancelled. Its reads now fail too, and a loop that gets this error waits for cancellation.
 - Each model's ages changed at their own multiples of 5 s, so ten models would have changed the heartbeat twice a second. They now
   change together.
+
+## Measurements
+
+`benchmarks/models.py`, with three local servers of two cores each, on a shared machine of 32 cores whose load average was 60 to 250.
+That load inflates the times alone too, so the ratios of times are weak evidence. The reference load was not run.
+
+| Measure | Goal | Three alternating runs |
+|---|---|---|
+| Close to download of 20,000 values, p99 of 50 rounds: alone, and beside 25 million values with 6 members | 2x | 0.78 and 0.90 s, 0.63 and 0.93 s, 0.77 and 0.55 s |
+| The same, median | | 0.36 and 0.48 s, 0.44 and 0.50 s, 0.28 and 0.37 s |
+| CPU of three models together, against one after another | 1.2x | 0.89x, 0.96x, 0.82x |
+| CPU of ten idle models, against one, over 40 s | 1.5x | 1.27x, 1.28x, 1.52x |
+
+The runs one after another last longer, and so include more of the servers' idle cost of about 0.13 cores. An earlier series of 16 s gave
+1.34x, 1.18x and 1.61x for the idle models. One earlier run beside 10 million values gave a p99 of 0.70 and 1.13 s.
+
+The fault campaign with `--models 2000 200000` on five servers passed five times, with a paused coordinator and once with killed control
+processes. The checker replays only its own updates, so the PyTorch members train a fourth model, which must only keep committing.
