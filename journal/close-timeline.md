@@ -40,7 +40,7 @@ The ranges overlap, and the old code's two slow runs were mostly slow fetches, s
 | Change | Gain by itself |
 |---|---|
 | Each layer's matrix has a copy on the servers that would own it next, up to f, within 128 MB a server. A copy fetches the owner's summed rows in the background. | The last row above. In the run with 0.3 s, the owner of three layers failed before they were copied. With 5,000 rows, no copy fits. |
-| A round's last rows are not copied, and a successor extends a matrix that lags. | Copying them had lengthened summing and assessing from 0.07-0.10 to 0.17-0.29 s in healthy rounds. Not timed afterwards. |
+| A round's last rows are not copied, and a successor extends a matrix that lags. | Copying them had lengthened summing and assessing from 0.08-0.10 to 0.17-0.29 s in healthy rounds. Not timed afterwards. |
 | A commit that shows a new Raft term repeats the process's pending read. That read had gone to the failed leader, and delayed all later ones until its timeout. | Two small runs that took over 1 s to elect had a gap of 0.85 s before the first attempt, and one afterwards had 0.5 s, on a busier machine. Only a unit test shows the mechanism. |
 | ISA-L decodes in place, and a fetch is planned once for all rows. | About 5% of a fetch without the network: 15.2-20.6 against 15.7-21.1 core-s, with both versions sharing one core. |
 | Parity stays in the page cache while a third of the memory is unused. | A recovery reads 3.2 GB less from the disks. The workers had waited for 60% of their fetches. With the previous row, a fetch without the network takes 12.8-15.2 core-s against 18.3-20.7. Not timed on the whole load. Uploads allocate two thirds more pages. |

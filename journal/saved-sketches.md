@@ -31,5 +31,13 @@ no file. Solving deletes the files. They take 5.7 MB a row on the reference load
 | 595 + 5, the last pass; twice | 9.9, 9.5 | 3.7, 4.2 |
 | Deleting the files | | 0.6 |
 
+`benchmarks/stages.py --late 48`, in three pairs of runs whose two versions shared one core. Each step was verified.
+
+| Core-seconds, second round | Before | After |
+|---|---|---|
+| The pass before the close | 6.3, 6.1, 5.5 | 6.2, 6.2, 5.6 |
+| The pass after it | 2.8, 2.7, 3.2 | 1.6, 1.6, 1.8 |
+| All work after the close | 9.0, 9.7, 11.1 | 7.9, 8.6, 9.6 |
+
 What remains is copying the records, BLAS's packing of the decoded block, and the layers with exact matrices.
 A long round also writes the files to the disk once, which adds up to 40% to the bytes of its shards on five servers.
