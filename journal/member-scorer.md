@@ -10,7 +10,7 @@ A prototype's refit of the last layer gave the worst 10% another 5 to 10 points 
 
 - **Two sets of rows, not three.** With 1% fraud, a member cannot spare positive rows for a third split. The refit and the choice of
   its penalty use only training rows. Calibration uses validation labels, but comparisons use the logits before calibration, and the
-  threshold uses no label. One exception remains: a refit that is clearly worse on the validation rows is dropped. That happened in 3
+  threshold uses no label. One exception remains: a refit that is clearly worse on the validation rows is dropped. That happened in 5
   of about 2,800 fits of the first ten tasks below.
 - **The previous scorer is run as ONNX,** from the deployed file. It can therefore have another architecture, and it is the model
   that really runs. Its attachments and report are in the same file, so that one rename replaces all of them.

@@ -152,6 +152,7 @@ def test_bad_requests_are_refused_with_their_cause(driver, cluster, tmp_path):
     (path := tmp_path / "large").write_bytes(bytes(MAX_ATTACHMENT_BYTES + 1))
     kit = cluster.admin_kit
     assert "expected 1 to" in run_command(kit, "attachment", "add", path, expected_code=1)
+    assert "same name" in run_command(kit, "attachment", "add", path, path, expected_code=1)
     assert "not attached" in run_command(kit, "attachment", "remove", "large", expected_code=1)
     assert len(read_json(kit, "attachment", "list")) == 1
 

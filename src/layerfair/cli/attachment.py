@@ -25,44 +25,34 @@ app = typer.Typer(
 
 
 @app.command("add")
-def add_attachments(
+def add_files(
     paths: Annotated[list[Path], typer.Argument(metavar="FILE...", exists=True, dir_okay=False)],
     model_name: ModelName = DEFAULT_MODEL,
     kit: KitDirectory = None,
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Attach files under their names, or replace them. Existing releases keep their own."""
-    from layerfair.client.attachments import list_attachments
-    from layerfair.protocol.attachments import MAX_ATTACHMENT_BYTES, validate_attachment_name
+    from layerfair.admin.attachments import add_attachments
 
-    for path in paths:
-        validate_attachment_name(path.name)
-        if not 0 < (size := path.stat().st_size) <= MAX_ATTACHMENT_BYTES:
-            raise ConfigurationError(
-                f"{path} has {size} bytes, expected 1 to {MAX_ATTACHMENT_BYTES}"
-            )
+    if len(contents := {path.name: path.read_bytes() for path in paths}) < len(paths):
+        raise ConfigurationError("two of the files have the same name")
     with connect(kit, timeout, model_name=model_name) as session:
-        for path in paths:
-            with session.start_action() as request_id:
-                target = f"/v1/admin/attachments/{path.name}?request_id={request_id}"
-                session.transport.send_change("PUT", target, path.read_bytes())
-        revisions = {item["name"]: item for item in list_attachments(session.transport)}
-    for path in paths:
-        typer.echo(f"{path.name} is attached from version {revisions[path.name]['first_version']}.")
+        for name, first_version in add_attachments(session, contents).items():
+            typer.echo(f"{name} is attached from version {first_version}.")
 
 
 @app.command("remove")
-def remove_attachment(
+def remove_file(
     name: str,
     model_name: ModelName = DEFAULT_MODEL,
     kit: KitDirectory = None,
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Remove a file from later versions. Existing releases keep it."""
-    from layerfair.protocol.attachments import validate_attachment_name
+    from layerfair.admin.attachments import remove_attachment
 
     with connect(kit, timeout, model_name=model_name) as session:
-        session.apply("DELETE", f"/v1/admin/attachments/{validate_attachment_name(name)}")
+        remove_attachment(session, name)
     typer.echo(f"Later versions do not have {name}.")
 
 
