@@ -2,7 +2,7 @@
 
 [The recommended design](long-absence-designs.md#recommendation) needs a process that can run the model, and members' inputs. The servers had
 neither. The goal was that both need no set-up, that no round waits, and that no member can make a server run code. Only the chosen options were
-built, so the others have reasons and no measurements.
+built, so the others have reasons and no measurements. Members then still sent the outputs, which [the worker now computes](stand-in-targets.md).
 
 ## Who runs the model
 
