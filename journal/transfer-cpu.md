@@ -76,7 +76,7 @@ A profile of the reference round on five servers, at a load average of 90-115, g
 without a [disk stall](acknowledgement-stalls.md). The record of a finished upload did not appear among the 40 most sampled functions.
 
 uvloop passes TLS through two memory BIOs, which copies every byte three more times at each end. A transport on a non-blocking `SSLSocket` avoids that.
-It is in the commit "Let OpenSSL read and write the sockets of the API and of bulk transfers".
+It is in ee0347bc, where it also lacks the later fix of [a cut upload](bugs/upload-cut-before-its-handler.md).
 
 | Attempt, on a busy machine: medians and ranges | Before | After | Kept |
 |---|---|---|---|
