@@ -15,10 +15,16 @@ from support.raw_api import RawApi, assert_no_unexpected_errors
 from support.raw_releases import ReleaseDriver, start_release_cluster
 
 from layerfair import Client, Evaluation
-from layerfair.archive.frames import split_frames
+from layerfair._support.serialization import encode_json
+from layerfair.archive.frames import join_frames, split_frames
+from layerfair.archive.release_lookup import ArchivedRelease
 from layerfair.client import ApiError, Transport
+from layerfair.coordinator.erased_records import rewrite_segment
+from layerfair.rounds import keys
 from layerfair.rounds.pseudonyms import replace_member_ids
 from layerfair.rounds.records import Publication, StoredEvaluation, UpdateInput
+from layerfair.rounds.releases.records import Release, ReleaseResults
+from layerfair.storage.layout import ObjectReference, StoredModel
 
 NAME = "Zzyzx Cr\u00e9dit's"
 MARKER = b"Zzyzx"
@@ -189,3 +195,18 @@ def test_id_that_equals_another_string_is_replaced_only_as_an_id(member_id):
         return publication, StoredEvaluation(name, 17, 0.5, None, 1, metrics={"auc": 0.5})
 
     assert replace_member_ids(create_records(member_id), {member_id: "x"}) == create_records("x")
+
+
+def test_only_the_frames_of_archived_releases_that_name_the_member_are_rewritten():
+    def create_segment(name):
+        model, frames = StoredModel(reference=ObjectReference("model-1", 1), digest="digest"), {}
+        for number, member_id in enumerate([name, "other"], 1):
+            release = Release(number, model, 1, 0.0, "comparison", "it won")
+            evaluations = (StoredEvaluation(member_id, 1, 0.5, 0.75, 10),)
+            results = ReleaseResults(release, evaluations, (member_id,), {member_id: None})
+            frames[number] = zlib.compress(encode_json(ArchivedRelease(results)))
+        return join_frames(frames)
+
+    rewritten = rewrite_segment(keys.RELEASE_ARCHIVE, create_segment(NAME), {NAME: "x"})
+    assert rewritten == create_segment("x")
+    assert rewrite_segment(keys.RELEASE_ARCHIVE, rewritten, {NAME: "x"}) is None
