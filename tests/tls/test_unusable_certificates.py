@@ -88,5 +88,6 @@ def test_server_whose_certificate_expires_is_degraded_until_a_renewal(cluster, m
     (detail,) = wait_until(lambda: list_details(administrator.get_json("/v1/status")))
     assert "its certificate expired on" in detail
     assert administrator.get_json("/v1/status")["servers"][0]["state"] == "degraded"
+    monkeypatch.undo()  # Otherwise the renewed certificate would expire too.
     run_command(None, "cluster", "renew-certificates", "--directory", cluster.directory)
     wait_until(lambda: not list_details(administrator.get_json("/v1/status")))
