@@ -47,6 +47,9 @@ Rounds took 0.8 to 1.3 times their controls, instead of 2.1 and 3.2 times. The g
 **not established**. In the quietest run, they took 1.5 times as long as that, while the acknowledgements took 1.1 to 1.2 times as long. The
 likely cause, which was not isolated, is that a server that is off frees shared cores, whereas a slow one repairs its shards from its peers.
 
+One later run of f5af1761 had 4 to 8 rounds a fault, at a load of 33 that rose to 137 toward its end. With the server off, it measured 1.96/0.20 (1.96/0.15).
+At 20% CPU it measured 1.99/0.18 (1.88/0.18), at 100 Mbit/s 2.50/0.18 (1.62/0.13), and with slow syncs 4.64/0.41 (4.20/0.51). The slow link's first round took 14 s.
+
 The rounds in which a fault begins took 1.2 to 4.6 times their control. A link's return to `healthy` took 35 to 59 s while its probes backed
 off, and 12 s with a probe every 15 s. After the other faults, it took 3 to 5 s.
 
