@@ -41,6 +41,7 @@ That load inflates the times alone too, so the ratios of times are weak evidence
 | The same, median | | 0.36 and 0.48 s, 0.44 and 0.50 s, 0.28 and 0.37 s |
 | CPU of three models together, against one after another | 1.2x | 0.89x, 0.96x, 0.82x |
 | CPU of ten idle models, against one, over 40 s | 1.5x | 1.27x, 1.28x, 1.52x |
+| The same at load 35, after one report copy per heartbeat and a 5 s poll of named indexes (not measured apart) | 1.5x | 1.26x, 1.23x, 1.39x |
 
 The runs one after another last longer, and so include more of the servers' idle cost of about 0.13 cores. An earlier series of 16 s gave
 1.34x, 1.18x and 1.61x for the idle models. One earlier run beside 10 million values gave a p99 of 0.70 and 1.13 s.

@@ -26,6 +26,7 @@ from layerfair.metadata import RECHECK_SECONDS, MetadataStore
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.report import OwnResults, Summary
 from layerfair.rounds import keys
+from layerfair.rounds.model_store import get_model_name
 from layerfair.rounds.receipts import UpdateOutcome
 from layerfair.rounds.records import Archive, CommittedRound, find_record, get_archive
 from layerfair.rounds.reports import describe_own_results, summarize_round
@@ -42,6 +43,8 @@ _SUMMARY_BATCH_SECONDS = 0.3
 _MAX_UNSTORED_SUMMARY_COUNT = 8
 _DECODING_THREAD_COUNT = 3
 _REBUILD_POLL_SECONDS = 1.0
+# There can be 100 named models, and each poll wakes a thread.
+_NAMED_REBUILD_POLL_SECONDS = 5.0
 # These say nothing about the file's content. A full disk also causes some I/O errors.
 _TRANSIENT_CODES = (
     sqlite3.SQLITE_BUSY,
@@ -231,8 +234,10 @@ class ArchiveIndex:
         return self._wait_for_work(metadata, snapshot.revision)
 
     async def _wait_for_work(self, metadata: MetadataStore, revision: int) -> None:
-        for _ in range(round(RECHECK_SECONDS / _REBUILD_POLL_SECONDS)):
-            timeout = get_seconds_until_tick(_REBUILD_POLL_SECONDS)
+        is_default = get_model_name(metadata) == DEFAULT_MODEL
+        interval = _REBUILD_POLL_SECONDS if is_default else _NAMED_REBUILD_POLL_SECONDS
+        for _ in range(round(RECHECK_SECONDS / interval)):
+            timeout = get_seconds_until_tick(interval)
             if await metadata.wait_for_change(
                 (keys.ARCHIVE, keys.ERASURE_COUNT), revision, timeout
             ):

@@ -108,22 +108,21 @@ class ModelGroup:
 
     def complete_report(self, report: ServerHealth) -> ServerHealth:
         """Add the state of all models' rounds to `report`."""
-        if len(models := self._list_active()) == 1:
-            return self.default.complete_report(replace(report, named_models={}))
-        default, *named = reports = [model.complete_report(report) for model in models]
-        publishing = [m for m, own in zip(models, reports, strict=True) if own.is_publishing]
-        # A model avoids its failed links by itself. Its resignation must abort no other attempt.
-        should_resign = any(m.should_resign() and publishing in ([], [m]) for m in models)
-        own_index = self._node.config.server_index
+        models, own_index = self._list_active(), self._node.config.server_index
+        publishing = [model for model in models if model.is_publishing]
+        if len(models) == 1:
+            failed_links = self.default.list_failed_links()
+        else:
+            # Each avoids its failed links by itself. A resignation must abort no other's attempt.
+            should_resign = any(m.should_resign() and publishing in ([], [m]) for m in models)
+            failed_links = ((own_index, own_index),) if should_resign else ()
         return replace(
-            default,
-            failed_links=((own_index, own_index),) if should_resign else (),
-            running_stage_ids=tuple(item for own in reports for item in own.running_stage_ids),
+            report,
+            **vars(self.default.measure_progress()),
+            failed_links=failed_links,
+            running_stage_ids=tuple(item for model in models for item in model.stages.list_ids()),
             is_publishing=bool(publishing),
-            named_models={
-                model.context.name: own.get_progress()
-                for model, own in zip(models[1:], named, strict=True)
-            },
+            named_models={model.context.name: model.measure_progress() for model in models[1:]},
         )
 
     def is_stage_running(self) -> bool:

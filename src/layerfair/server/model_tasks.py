@@ -19,6 +19,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.records import Published, find_record
 from layerfair.rounds.releases.records import get_releases
 from layerfair.rpc import PeerClient, ServerHealth
+from layerfair.rpc.reports import Link, ModelProgress
 from layerfair.rpc.roles import Roles
 from layerfair.server.api.peer_routes import StageRoutes
 from layerfair.server.model_context import ModelContext
@@ -103,26 +104,27 @@ class ModelTasks:
                 self._coordinator = None
                 self._task_failures.clear_failures()
 
-    def complete_report(self, report: ServerHealth) -> ServerHealth:
-        """Add the state of the model's rounds to `report`."""
-        table, coordinator = self._context.node.table, self._coordinator
-        name = self._context.name
+    @property
+    def is_publishing(self) -> bool:
+        return bool(self._coordinator and self._coordinator.term.is_publishing)
+
+    def measure_progress(self) -> ModelProgress:
+        table, coordinator, name = self._context.node.table, self._coordinator, self._context.name
         self._ages.adopt_reports(table.get_health(i).get_progress(name) for i in table.list_up())
-        return replace(
-            report,
-            failed_links=self._attempts.list_failed_links(time.monotonic()),
+        return ModelProgress(
             round_age=self._ages.open_round.build_report(),
             version_age=self._ages.published.build_report(),
-            running_stage_ids=self.stages.list_ids(),
             failed_attempt_count=coordinator.failed_attempt_count if coordinator else 0,
             last_attempt_error=coordinator.last_attempt_error if coordinator else "",
-            is_publishing=bool(coordinator and coordinator.term.is_publishing),
         )
+
+    def list_failed_links(self) -> tuple[Link, ...]:
+        return self._attempts.list_failed_links(time.monotonic())
 
     def should_resign(self) -> bool:
         """Return whether another coordinator may succeed where this one fails."""
         own_index, coordinator = self._control.server_index, self._coordinator
-        is_suspect = (own_index, own_index) in self._attempts.list_failed_links(time.monotonic())
+        is_suspect = (own_index, own_index) in self.list_failed_links()
         count = coordinator.failed_attempt_count if coordinator else 0
         return is_suspect and count <= _MAX_RESIGNING_ATTEMPT_COUNT
 
@@ -130,7 +132,7 @@ class ModelTasks:
         if self.is_alone:
             return None
         own_index, coordinator = self._control.server_index, self._coordinator
-        links = self._attempts.list_failed_links(time.monotonic())
+        links = self.list_failed_links()
         return replace(
             self._control.table.get_health(own_index),
             failed_links=tuple(link for link in links if link != (own_index, own_index)),
