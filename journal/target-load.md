@@ -21,3 +21,30 @@ Serving a revision that is up to a second old would have been simpler, but a mem
 One machine cannot hold this load: the stored updates take 170 GB, and a round needs over 2,000 core-seconds. Does it run on nine
 servers of 8 cores, within 10 s from close to download, 3 s for the acknowledgement p99, 1 s for the p99 of the status and reports, and 6 GB
 a server? Where do its time and memory go? The smallest cluster that answers this has those nine servers, and 32 cores for the members.
+
+## First run (ffcb76a)
+
+Nine servers and four load machines, each a virtual machine of 8 AMD EPYC cores whose speeds differed by up to 1.6 times. The hypervisor took
+10-20% of the CPU time, and the network stack competes with the server. All members of a round read the status and the previous report, and then
+upload. None has evaluated that version before, so each upload adds a revision to the report. Members request only the new version's headers.
+
+| Round | Rows | Uploads took | Acknowledgement p99 | Status p99 | Report p99 | Last acknowledgement to first response |
+|---|---|---|---|---|---|---|
+| 1 | 2,000 | 58 s | 2.2 s | 1.0 s | | 10 s |
+| 2 | 4,000 | 70 s | 2.7 s | 4.2 s | 8.2 s | 37 s |
+| 3 | 5,000 | 83 s | 3.1 s | 6.3 s | 8.2 s | 64 s |
+| 4, spread over 90 s | 5,000 | 93 s | 3.4 s | 3.9 s | 6.4 s | 66 s |
+
+In round 4, the compute workers used 2,500 core-seconds, the HTTP workers 1,400, etcd 990 and the control processes 570. The coordinator changed
+three times without a fault. Small local runs had shown none of the following.
+
+| Cause | Change |
+|---|---|
+| After each publication, the merging server had a backlog of over 1.5 s. All workers then [stopped merging](bugs/merging-ends-under-load.md) for up to 64 s. | The timeout counts from the latest reply. A worker combines its simultaneous reads. |
+| A status batch with two new callers had over 32 keys, so it was never merged. | Reads of up to 192 keys are. |
+| Under constant writes, most confirmations compare two revisions, and each comparison added a Raft entry. | Only a member that lags adds one. |
+| While a round was overdue, the guard read all members, evaluations and admissions every second. | It reads at most 500 entries a second. |
+| Gram passes took 20-45 s, and the close waited for the running one. | See the second run. |
+
+Reading the code then showed two more. Every evaluation of a candidate rewrote one key, so no two could share a Raft entry; they now rewrite one of 256.
+While a participant's evaluation was missing, every status read all evaluations; it now reads the missing one.
