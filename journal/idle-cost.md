@@ -104,3 +104,22 @@ While uploads trickle in, positions and contact probes run at their full rate. T
 - A replica of the metadata in every HTTP worker was not built: each write would be sent to every worker.
 - A disk copy from the last 10 s of an idle cluster is no longer recognized by its position. It lacks no
   write, only the entries of reads.
+
+## Fifteen servers
+
+Three idle clusters of 100 members ran at once for 60 s on a busy VM, each in its own network namespace. Figures are cores of all 15 servers, from one run.
+
+| | Control | etcd | Workers | Monitors | Total |
+|---|---|---|---|---|---|
+| cd14299 | 1.12 | 0.69 | 0.07 | 0.01 | 1.89 |
+| ab37aa8 | 1.10 | 0.64 | 0.10 | 0.09 | 1.93 |
+| With the changes below | 0.92 | 0.62 | 0.07 | 0.09 | 1.70 |
+
+The revocation list is read once per check instead of once per connection, which took 4.6 ms a second in a control process and now takes 0.4. From seven servers on,
+a server with little traffic omits every second unchanged heartbeat. Reported sizes have 8 significant bits, and the roles are cached for four inputs. Those three were not measured alone.
+
+The guess was that a few pollers dominate. They do not: beside the heartbeats, no task takes over 3% of a control process, and a quarter of etcd's samples are context switches.
+Publishing all positions at the same moment, and sharing one hash among a comparison's peers, were not built. Both touch the protection against old or damaged disks, for an estimated tenth.
+
+With 400 updates of a tiny model on five servers, cd14299 and b0103202 ran at once on the busy VM, one run each, and all models were verified.
+Uploads over 10 s took 63-65 and 31-35 core-seconds. Uploads over ten minutes took 504 and 352. The aim of a third was missed.
