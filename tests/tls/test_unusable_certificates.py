@@ -91,3 +91,4 @@ def test_server_whose_certificate_expires_is_degraded_until_a_renewal(cluster, m
     monkeypatch.undo()  # Otherwise the renewed certificate would expire too.
     run_command(None, "cluster", "renew-certificates", "--directory", cluster.directory)
     wait_until(lambda: not list_details(administrator.get_json("/v1/status")))
+    wait_until(lambda: get_served_certificate(server) in path.read_text())
