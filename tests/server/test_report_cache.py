@@ -8,6 +8,7 @@ import pytest
 from support.committed_rounds import create_round
 
 from layerfair._support.serialization import encode_json
+from layerfair.archive.index import ArchiveIndex
 from layerfair.archive.lookup import RoundLookup
 from layerfair.metadata import Transaction
 from layerfair.metadata.sqlite import SqliteStore, create_database
@@ -44,7 +45,8 @@ async def context(tmp_path):
     puts = {keys.build_key(keys.ROUNDS, NUMBER): ROUND.record, keys.COMMITTED: NUMBER}
     await store.commit(Transaction(puts={key: encode_json(v) for key, v in puts.items()}))
     await put_evaluations(store, ROUND.evaluations[:COMMITTED_COUNT])
-    yield SimpleNamespace(metadata=store, lookup=RoundLookup(store, None), read_schema=read_schema)
+    lookup = RoundLookup(store, ArchiveIndex(tmp_path))
+    yield SimpleNamespace(metadata=store, lookup=lookup, read_schema=read_schema)
     await store.close()
 
 
