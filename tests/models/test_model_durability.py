@@ -1,7 +1,9 @@
 """Garbage collection, repair, backups, restores and moves cover every model."""
 
+import json
 from contextlib import ExitStack
 
+import pytest
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
@@ -9,6 +11,7 @@ from support.injection import Injector
 from support.members import EVALUATION, publish_next_version
 from support.models import add_model, connect_to_model
 from support.moves import finish_move, prepare_move
+from support.raw_api import RawApi, read_response
 
 from layerfair import Client
 from layerfair.archive.index import ArchiveIndex, get_index_directory
@@ -126,3 +129,29 @@ def test_each_model_has_its_own_archive_also_after_a_disk_is_lost(tmp_path, monk
             assert member.wait_for_report(1)["digest"] == digests[name]
             assert member.get_receipt(f"first-of-{name}")["state"] == "committed"
             assert member.get_receipt(f"first-of-{other_name}") is None
+
+
+@pytest.mark.parametrize(
+    "command", [("erase", "--yes"), ("add",)], ids=["erased", "enrolled_again"]
+)
+def test_copy_omits_the_update_of_a_member_that_is_revoked_meanwhile(
+    tmp_path, monkeypatch, command
+):
+    injector = Injector(tmp_path, monkeypatch)
+    with start_cluster(tmp_path, round_seconds=0.1) as cluster:
+        for member_id in ("member-002", "member-001"):
+            train_model(cluster, "default", member_id)
+        options = {"source": {"model_name": "default", "includes_history": True}}
+        headers = {"Layerfair-Model-Options": json.dumps(options)}
+        request = ("PUT", "/v1/admin/models/copy?request_id=addition", b"", headers)
+        administrator = RawApi(cluster.admin_kit)
+        injector.arm("before_declare_update", "delay")
+        with administrator.start_request(*request) as connection:
+            injector.wait_for_fault(cluster, "before_declare_update", "delay")
+            run_command(cluster.admin_kit, "member", "revoke", "member-002")
+            run_command(cluster.admin_kit, "member", *command, "member-002")
+            injector.resume()
+            response = read_response(connection)
+        assert response.status == 503, response.body
+        assert "a member was revoked" in response.json["detail"]
+        assert administrator.request(*request).json["copied_update_count"] == 1

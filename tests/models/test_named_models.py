@@ -158,6 +158,11 @@ def test_retirement_decides_every_receipt_and_keeps_the_name(cluster, tmp_path):
     assert "retired" in run_command(
         cluster.admin_kit, "cluster", "pause", "--model", "old", expected_code=1
     )
+    copy_arguments = (cluster.admin_kit, "models", "add", "successor", "--from")
+    error = run_command(*copy_arguments, "old", expected_code=1)
+    assert "version 2 contains rejected updates" in error
+    run_command(*copy_arguments, "old:1")
+    assert connect_to_model(cluster, "successor")[0].fetch_model().digest == model.digest
     assert "belongs to a retired model" in add_model(cluster, "old", expected_code=1)
 
 

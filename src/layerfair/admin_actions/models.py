@@ -53,6 +53,14 @@ class StoredAddition:
     details: dict[str, Any]
     other_names: Sequence[str]
     """The active models beside which it was found to fit."""
+    enrollments: Mapping[str, float]
+    """The result of `list_enrollments` for the members whose stored updates were copied."""
+
+
+def list_enrollments(snapshot: Snapshot) -> dict[str, float]:
+    """Return `enrolled_at` by member that is not revoked. A second enrollment changes it."""
+    members = list_records(snapshot, keys.MEMBERS, Member)
+    return {member.member_id: member.enrolled_at for member in members if member.revoked_at is None}
 
 
 def _list_member_ids(snapshot: Snapshot) -> set[str]:
@@ -93,6 +101,8 @@ def add_model(arguments: object, record: ModelRecord, addition: StoredAddition |
         check_addition(snapshot, record)
         if addition is None or addition.other_names != list_model_names(snapshot, False):
             raise UnavailableError("another model was added or retired meanwhile")
+        if not addition.enrollments.items() <= list_enrollments(snapshot).items():
+            raise UnavailableError("a member was revoked while its stored update was being copied")
         if not snapshot.get(addition.intent.keys[0]):
             raise UnavailableError("storing the model took too long and was aborted")
         puts = {get_record_key(record.name): encode_json(record), **addition.values}
@@ -186,14 +196,17 @@ def retire_model(model_name: str) -> Action:
         for number in range(first_number, get_record(model, keys.OPEN_ROUND, OpenRound).number + 1):
             key = keys.build_key(keys.REJECTIONS, number)
             puts[key] = encode_json(reasons | (find_record(model, key, dict[str, str]) or {}))
-        expired_keys = [
-            keys.build_key(keys.VERSIONS, retained.version)
-            for retained in list_records(model, keys.VERSIONS, RetainedVersion)
-            if not retained.is_pinned and retained.version < committed_version
-        ]
+        has_rejected_updates = committed_version < published.version and published.participant_count
+        expired_keys, aborted_versions = [], {}
+        for retained in list_records(model, keys.VERSIONS, RetainedVersion):
+            key = keys.build_key(keys.VERSIONS, retained.version)
+            if not retained.is_pinned and retained.version < committed_version:
+                expired_keys.append(key)
+            elif has_rejected_updates and retained.model == published.model:
+                aborted_versions[key] = encode_json(replace(retained, is_aborted=True))
         transaction = Transaction(
-            get_revisions(model, *compared_keys),
-            puts,
+            get_revisions(model, *compared_keys, *aborted_versions),
+            puts | aborted_versions,
             [*expired_keys, keys.REPLACEMENT, keys.ROLLBACK],
             [keys.ADMISSIONS, keys.STAND_INS],
         )

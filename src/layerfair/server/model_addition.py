@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -28,14 +28,12 @@ from layerfair.rounds.models import (
 from layerfair.rounds.records import (
     Checkpoint,
     LiveSettings,
-    Member,
     OpenRound,
     Published,
     find_record,
     get_configured_settings,
     get_record,
     get_settings,
-    list_records,
 )
 from layerfair.rounds.schemas import read_schema
 from layerfair.server.model_capacity import ModelLoad, check_capacity
@@ -59,14 +57,13 @@ class NewModel:
     settings: dict[str, Any]
     history_source: Published | None = None
     """The version of another model whose stored updates are copied."""
-    excluded_ids: Sequence[str] = ()
-    """The members whose history that model is about to drop."""
+    enrollments: Mapping[str, float] = field(default_factory=dict)
+    """`list_enrollments` at that version, without the members whose history is to be dropped."""
     attachment_values: dict[str, bytes] = field(default_factory=dict)
 
 
 def _list_eligible_ids(snapshot: Snapshot, member_ids: Sequence[str] | None) -> set[str]:
-    members = list_records(snapshot, keys.MEMBERS, Member)
-    enrolled_ids = {member.member_id for member in members if member.revoked_at is None}
+    enrolled_ids = set(models.list_enrollments(snapshot))
     return enrolled_ids if member_ids is None else enrolled_ids.intersection(member_ids)
 
 
@@ -118,7 +115,7 @@ async def add_model(node: Node, new: NewModel, arguments: object, origin: Origin
         tiled_ids = {
             key for key, row in checkpoint.history.items() if get_row_encoding(row.object_id)
         }
-        checkpoint = select_history(checkpoint, member_ids & tiled_ids - set(new.excluded_ids))
+        checkpoint = select_history(checkpoint, member_ids & tiled_ids & new.enrollments.keys())
     history = {
         member_id: create_row_reference(
             "update", new.schema, get_row_encoding(row.object_id) or "float32"
@@ -153,7 +150,8 @@ async def add_model(node: Node, new: NewModel, arguments: object, origin: Origin
             await write_object(node.network, reference, source, node.reserved_bytes)
         await _copy_objects(node, {row: checkpoint.history[key] for key, row in history.items()})
         other_names = list_model_names(snapshot, includes_retired=False)
+        enrollments = {member_id: new.enrollments[member_id] for member_id in history}
         addition = models.StoredAddition(
-            first.values | new.attachment_values, intent, details, other_names
+            first.values | new.attachment_values, intent, details, other_names, enrollments
         )
         await apply_action(node.metadata, models.add_model(arguments, new.record, addition), origin)

@@ -115,13 +115,15 @@ async def _read_source(
 ) -> NewModel:
     context = (await request.app[SERVED_MODELS].read_model(source.model_name)).context
     snapshot = await context.metadata.read(
-        keys.PUBLISHED, keys.REVOCATIONS, keys.build_range(keys.VERSIONS)
+        keys.PUBLISHED, keys.REVOCATIONS, *map(keys.build_range, (keys.VERSIONS, keys.MEMBERS))
     )
     published = get_record(snapshot, keys.PUBLISHED, Published)
     version = published.version if source.version is None else source.version
     retained = get_retained_version(snapshot, version)
     if retained.is_aborted:
-        raise RequestError("conflict", f"version {version} contains rejected updates")
+        raise RequestError(
+            "conflict", f"version {version} contains rejected updates; copy an earlier version"
+        )
     if source.includes_history and (version != published.version or not published.checkpoint):
         raise RequestError(
             "conflict",
@@ -129,6 +131,8 @@ async def _read_source(
             f"version of an active model has one, after the first round. The latest is "
             f"{published.version}",
         )
+    revoked_ids = set(find_record(snapshot, keys.REVOCATIONS, list[str]) or ())
+    enrollments = models.list_enrollments(snapshot).items()
     return NewModel(
         record,
         await read_object(context.node.network, retained.model.reference),
@@ -136,7 +140,7 @@ async def _read_source(
         await context.read_schema(version),
         options.settings,
         published if source.includes_history else None,
-        find_record(snapshot, keys.REVOCATIONS, list[str]) or (),
+        {key: enrolled_at for key, enrolled_at in enrollments if key not in revoked_ids},
         await _read_attachments(context.metadata, version),
     )
 
