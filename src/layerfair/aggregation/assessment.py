@@ -59,7 +59,7 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
     is_member = is_live | rows.is_absent
     decay_weights = rows.is_absent * [compute_decay_weight(settings, age) for age in rows.ages]
 
-    loss_ratios = compute_loss_ratios(rows, is_live) * is_member
+    loss_ratios = compute_loss_ratios(settings, rows, is_live) * is_member
     outlier_ids = tuple(plan.updates[index].member_id for index in np.flatnonzero(is_outlier))
     untrusted_ids = _select_diverging_members(plan, rows).union(outlier_ids)
     norms = clip_row_norms(plan, rows.norms, update_norms, untrusted_ids)

@@ -1,10 +1,11 @@
 """Priority policy: members with a higher loss get more weight (as in q-FFL), within bounds.
 
-Measurements: journal/policy-redesign.md.
+Measurements: journal/policy-redesign.md and journal/late-learning.md.
 """
 
 import numpy as np
 
+from layerfair.aggregation.geometry import NEGLIGIBLE_RATIO
 from layerfair.aggregation.policies.losses import SIGNIFICANT_CHANGE, compute_loss_ceiling
 from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER, get_ranked_value
 from layerfair.aggregation.records import BoolArray, FloatArray
@@ -18,7 +19,9 @@ _EXCESS_LOSS_EXPONENT = 4.0
 _MAX_INFLUENCE_RATIO = 1.5
 
 
-def compute_loss_ratios(rows: RowSummary, is_live: BoolArray) -> FloatArray:
+def compute_loss_ratios(
+    settings: AggregationSettings, rows: RowSummary, is_live: BoolArray
+) -> FloatArray:
     """Return losses relative to the live median, without the excess that priority cannot remove.
 
     A loss that has risen above the member's first one while most losses fell comes from labels that
@@ -40,7 +43,22 @@ def compute_loss_ratios(rows: RowSummary, is_live: BoolArray) -> FloatArray:
     progress = 1 - np.median([loss.latest / loss.smoothed for loss in rows.losses])
     confidence *= np.clip(1 - 2 * progress / SIGNIFICANT_CHANGE, 0, 1)
     reducible = latest * np.minimum(ceilings / latest, 1) ** (_EXCESS_LOSS_EXPONENT * confidence)
-    return np.asarray(np.minimum(latest, np.maximum(reducible, median)) / median)
+    losses = np.append(np.minimum(latest, np.maximum(reducible, median)), median)
+    losses = _reduce_loss_unit(losses, np.append(is_live, False), settings.max_priority_ratio)
+    return np.asarray(losses[:-1] / losses[-1])
+
+
+def _reduce_loss_unit(
+    losses: FloatArray, is_live: BoolArray, max_priority_ratio: float
+) -> FloatArray:
+    """Return the positive `losses` of a `LossScale`, for a unit well below the largest live loss.
+
+    Ratios tend to 1 below the unit, so otherwise a converged model gives no member priority. The
+    median loss cannot set the unit: converged members' ratios would compete with a late member's.
+    """
+    multiples = np.sinh(np.log(losses))
+    unit = np.abs(multiples[is_live]).max() / np.sqrt(max_priority_ratio)
+    return np.asarray(np.exp(np.arcsinh(multiples / np.clip(unit, NEGLIGIBLE_RATIO, 1))))
 
 
 def compute_priorities(
