@@ -55,6 +55,23 @@ The last row cost `wabash-adamw` 3.3 ± 0.6 points on two seeds, because its sma
   change keeps its length: DistilBERT's loss went from 0.00 to 12.06.
 - **The main input direction's share of the gradients** does not separate them: medians of 0.7 to 0.9 for pretrained features, and 0.8 in `bookings`.
 
+## Stronger forms of the rule (not adopted)
+
+Sixteen runs of the synthetic task, with 384 features, 2 to 6 members, and several learning rates, batch sizes and common means:
+
+| Rule | Runs whose loss exceeds 1.5 times the first | Runs below 90% after 8 rounds | Mean last loss |
+|---|---|---|---|
+| The adopted one | 9 | 11 | 0.58 |
+| W for any cosine from a rebound of 3 to 4, and from half the output change | 7 | 8 | 0.50 |
+| The full effect from an output change of 3 | 9 | 7 | 0.44 |
+| Both, and a length of at most c | 8 | 8 | 0.52 |
+| Always W | 0 | 6 | 0.33 |
+
+Large rises follow updates with c of 0.4 to 0.55 and no rebound, which are also typical of `bookings`. So no threshold on these three
+measurements separates them. A rule with state between rounds was not tried.
+
+The cost in `flights-optimizers` may be noise. In the first 30 rounds of one run, the rule reduced the gradient's factor below 0.9 in 6 of 130 AdamW updates, to 0.79 on average.
+
 ## Earlier options
 
 Every figure here is from one seed.

@@ -88,6 +88,7 @@ def test_absent_member_with_a_similar_present_member_has_no_stand_in():
     members = LinearMembers(forward=run_forward)
     members.run_rounds(MEMBER_IDS, 20)
     assert members.run_rounds(MEMBER_IDS[1:], 15).stand_in is None
+    assert members.aggregator.stand_ins.similar_member_ids == MEMBER_IDS[:1]
 
 
 def test_loaded_aggregator_continues_with_the_same_references(tmp_path):

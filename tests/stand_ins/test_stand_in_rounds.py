@@ -29,6 +29,8 @@ from support.stand_ins import (
     write_initial_model,
 )
 
+from layerfair import Evaluation
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.protocol.stand_in_tasks import PROGRAM_METADATA_KEY, UPDATE_PATH
 from layerfair.tensors.model_file import map_weights, write_model
 from layerfair.tensors.reference_file import decode_reference
@@ -59,6 +61,20 @@ def check_targets(federation, release, member_ids=ABSENT_IDS):
             member_id, reference, lambda rows: compute_outputs(release.weights, rows["0"])
         )
         np.testing.assert_allclose(decode_targets(base64.b64decode(text)), expected, atol=1e-4)
+
+
+def compute_replay_error(federation, reports, stand_in_deltas=()):
+    """Return the relative error of the last step, as the documented replay computes it."""
+    *_, base, last = load_documented_replay()(
+        federation.weights[0],
+        reports,
+        lambda *key: federation.deltas[key],
+        stand_in_deltas=stand_in_deltas,
+        buffers=["1.running_*", "1.num_batches_tracked"],
+        tied_names=[],
+    )
+    step = federation.weights[-1]["3.weight"] - federation.weights[-2]["3.weight"]
+    return np.linalg.norm(last["3.weight"] - base["3.weight"] - step) / np.linalg.norm(step)
 
 
 def test_coordinator_runs_the_program_and_its_successor_continues(tmp_path):
@@ -98,24 +114,38 @@ def test_documented_replay_reproduces_the_rounds_only_with_their_stand_ins(tmp_p
                 content = federation.admin.request_bytes("GET", UPDATE_PATH.format(version=version))
                 stand_in_deltas[version] = safetensors.numpy.load(content)
 
-    def replay_last_step(reports):
-        *_, base, last = load_documented_replay()(
-            federation.weights[0],
-            reports,
-            lambda *key: federation.deltas[key],
-            stand_in_deltas=stand_in_deltas,
-            buffers=["1.running_*", "1.num_batches_tracked"],
-            tied_names=[],
-        )
-        return last["3.weight"] - base["3.weight"]
-
-    step = federation.weights[-1]["3.weight"] - federation.weights[-2]["3.weight"]
     without_stand_ins = [report | {"stand_in": None} for report in federation.reports]
     errors = [
-        np.linalg.norm(replay_last_step(reports) - step) / np.linalg.norm(step)
+        compute_replay_error(federation, reports, stand_in_deltas)
         for reports in (federation.reports, without_stand_ins)
     ]
     assert errors[0] < 0.005 < 0.015 < errors[1]
+
+
+def test_overdue_member_with_a_similar_member_does_not_shorten_the_step(tmp_path):
+    overdue_id, similar_id = ABSENT_IDS
+    live_ids = [*PRESENT_IDS, similar_id]
+    with create_cluster(tmp_path) as cluster:
+        federation = Federation(cluster)
+        for loss in (8.0, 2.0):  # The overdue member is the worst off, and its loss has fallen.
+            federation.run_round(ALL_IDS, {overdue_id: Evaluation(loss, 0.8, 100)})
+        federation.send_references(ALL_IDS)
+        for _ in range(RECENT_ROUND_COUNT + 1):
+            federation.run_round(live_ids)
+        with run_worker_thread(cluster.admin_kit, create_model()):
+            federation.wait_for_result()
+        report = federation.run_round(live_ids)
+        assert (report["stand_in"], report["similar_member_ids"]) == (None, [overdue_id])
+        assert report["step_size"] > 1.5 * federation.reports[-2]["step_size"]
+
+        federation.apply_action("PATCH", "settings", {"report_visibility": "anonymous"})
+        for member_id, expected_ids in ((overdue_id, [overdue_id]), (similar_id, [])):
+            visible = federation.clients[member_id].get_report(report["round_number"])
+            assert visible["similar_member_ids"] == expected_ids
+
+    without_ids = [item | {"similar_member_ids": []} for item in federation.reports]
+    errors = [compute_replay_error(federation, item) for item in (federation.reports, without_ids)]
+    assert errors[0] < 0.05 < 0.3 < errors[1]
 
 
 def test_rounds_wait_for_no_worker_and_say_why_a_stand_in_is_missing(tmp_path):

@@ -106,8 +106,8 @@ class Federation:
         query = {"request_id": f"{self.model.version}-{np.random.default_rng().integers(2**60)}"}
         return self.admin.request_json(method, f"/v1/admin/{path}", body=body, query=query)
 
-    def run_round(self, member_ids=PRESENT_IDS):
-        """Return the round's report."""
+    def run_round(self, member_ids=PRESENT_IDS, evaluations=None):
+        """Return the round's report. `evaluations` replaces `EVALUATION`, by member ID."""
         self.apply_action("PATCH", "settings", {"min_updates": len(member_ids)})
         version = self.model.version
         for member_id in member_ids:
@@ -125,7 +125,7 @@ class Federation:
                 for name, a in sorted(self.model.published_weights.items())
             }
             receipt = self.clients[member_id].submit_delta(
-                self.model, delta, EVALUATION, timeout=120
+                self.model, delta, (evaluations or {}).get(member_id, EVALUATION), timeout=120
             )
             self.deltas[member_id, receipt.update_id] = delta
         self.fetch_model(version)

@@ -73,7 +73,7 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
             if suspect.harmed_round_count >= RECENT_ROUND_COUNT and not suspect.rise_score:
                 loss_ratios[index] = min(1.0, loss_ratios[index])
     member_priorities = compute_priorities(settings, loss_ratios, norms, plain_influences)
-    coverage = compute_coverage(rows, is_live, member_priorities, decay_weights)
+    coverage = compute_coverage(plan, rows, is_live, member_priorities, decay_weights)
     absent_history = record_progress(plan, rows, norms)
     priorities = member_priorities * compute_staleness_weights(plan, rows, is_live, absent_history)
     if max(len(state.losses), len(update_norms)) >= MEMBERS_PER_OUTLIER:

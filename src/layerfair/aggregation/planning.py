@@ -93,9 +93,8 @@ def plan_round(
         live_ids = {update.member_id for update in updates}
         stand_in = admit_stand_in(settings, state, inputs.stand_in, live_ids)
         rows = _select_rows(settings, state, updates, has_stand_in=stand_in is not None)
-        return RoundPlan(
-            settings, state, rows, tuple(updates), state.version, rejections, stand_in=stand_in
-        )
+        plan = RoundPlan(settings, state, rows, tuple(updates), state.version, rejections)
+        return replace(plan, stand_in=stand_in, similar_member_ids=inputs.similar_member_ids)
 
     rejections.update({update.member_id: restore_reason for update in updates})
     state = discard_versions(state, base_version)

@@ -89,6 +89,8 @@ class RoundInputs:
     dropped_member_ids: tuple[str, ...] = ()
     # The newest stand-in update. The plan ignores it if it is out of date.
     stand_in: StandInSummary | None = None
+    # The overdue members that need no stand-in, because a member with similar inputs attends.
+    similar_member_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -330,6 +332,8 @@ class RoundPlan:
     restored_release: int | None = None
     # The stand-in in `rows`, with those of its members that are still overdue.
     stand_in: StandInSummary | None = None
+    # As in `RoundInputs`.
+    similar_member_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -360,7 +364,7 @@ class Assessment:
     alignment: float | None = None
     # Converts the layers' `momentum_product_error` into a correction of `alignment`.
     alignment_factor: float = 0.0
-    # The result of `compute_coverage`: below 1 while overdue members have gains to lose.
+    # The result of `compute_coverage`: below 1 while the model can forget overdue members.
     coverage: float = 1.0
     # Live updates that are not outliers.
     live_count: int = 0

@@ -29,7 +29,7 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.rounds.schedule import RoundState
-from layerfair.rounds.stand_ins import RESULT_RANGE, StandInRow, find_newest_row
+from layerfair.rounds.stand_ins import RESULT_RANGE, StandInRow, find_newest_result, find_newest_row
 from layerfair.rounds.transitions import summarize_evaluations
 from layerfair.storage.layout import ObjectReference
 
@@ -98,6 +98,8 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
             removal_reasons |= {update.member_id: _TOO_FEW_REASON for update in applied}
     record = _remove_members(record, removal_reasons.keys())
     revisions = get_revision(snapshot, rejections_key), get_revision(snapshot, keys.REVOCATIONS)
+    if newest := find_newest_result(snapshot):  # Publications delete those that are out of date.
+        record = replace(record, similar_member_ids=newest.result.similar_member_ids)
     if (stand_in := find_newest_row(snapshot)) and _is_lost(term, stand_in.reference):
         stand_in = None
     return ClosedRound(record, updates, checkpoint, removal_reasons, *revisions, stand_in=stand_in)
@@ -190,6 +192,7 @@ def plan_closed_round(
         record.has_paired_evaluations,
         record.dropped_member_ids,
         stand_in=stand_in.summary if stand_in else None,
+        similar_member_ids=record.similar_member_ids,
     )
     settings = build_settings(record.strategy, record.policy_settings)
     return plan_round(settings, checkpoint.state, inputs)

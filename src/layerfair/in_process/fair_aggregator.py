@@ -193,12 +193,13 @@ class FairAggregator:
         has_paired_evaluations: bool = False,
         is_direction_dropped: bool = False,
         stand_in: StandIn | None = None,
+        similar_member_ids: Sequence[str] = (),
     ) -> AggregationResult:
         """Run one round. Members without an update are absent; invalid updates are rejected.
 
         A member's later update supersedes its earlier one. `evaluations` are of the latest
         version. `restore_version` republishes those weights and rejects every update. The last
-        five arguments are for replays of a deployment's rounds (docs/reports.md).
+        six arguments are for replays of a deployment's rounds (docs/reports.md).
         """
         update_list = list(updates)
 
@@ -219,6 +220,7 @@ class FairAggregator:
             removed_member_ids=tuple(removed_member_ids),
             dropped_member_ids=tuple(dropped_member_ids),
             has_paired_evaluations=has_paired_evaluations,
+            similar_member_ids=tuple(similar_member_ids),
         )
         if is_direction_dropped:
             self.state = self.state.drop_direction()
@@ -353,6 +355,7 @@ class FairAggregator:
             stand_in = self.stand_ins.compute_update(
                 request, self._versions[self.version], self.releases
             )
+            inputs = replace(inputs, similar_member_ids=self.stand_ins.similar_member_ids)
         inputs = replace(inputs, stand_in=stand_in.summary if stand_in else None)
         evaluation_summaries, evaluation_rejections = summarize_evaluations(evaluations or {})
         with open_thread_pool(self._thread_count) as map_tasks:

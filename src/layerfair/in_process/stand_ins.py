@@ -45,6 +45,8 @@ class StandInTracker:
         self.release_versions: dict[str, int] = {}
         # By member, why the last stand-in could not use its reference.
         self.failures: dict[str, str] = {}
+        # The overdue members that the last stand-in omitted, because a similar member attends.
+        self.similar_member_ids: tuple[str, ...] = ()
 
     def submit_rows(
         self, member_id: str, rows: Mapping[str, NDArray[Any]], output_kind: OutputKind = "logits"
@@ -65,8 +67,9 @@ class StandInTracker:
     ) -> StandIn | None:
         """Return the stand-in for `weights`, which are those of `request.version`."""
         self.failures = {}
-        has_reference = not self.references.keys().isdisjoint(request.overdue_weights)
-        member_ids = select_members(request, self.references) if has_reference else []
+        overdue_ids = self.references.keys() & request.overdue_weights.keys()
+        member_ids = select_members(request, self.references) if overdue_ids else []
+        self.similar_member_ids = tuple(sorted(overdue_ids.difference(member_ids)))
         self._drop_targets(self.targets.keys() - member_ids)
         if self.forward is None or not member_ids:
             return None

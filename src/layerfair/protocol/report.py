@@ -282,4 +282,5 @@ class Report(Summary, OtherScores):
     local_buffers: list[ReportedLocalBuffers]
     is_direction_dropped: bool
     stand_in: ReportedStandIn | None
+    similar_member_ids: list[str]
     stand_in_coverage: StandInCoverage | None

@@ -346,6 +346,8 @@ class RoundRecord:
     """Whether the round has no momentum, because the previous direction was lost."""
     primary_metric: Annotated[str | None, _OMITTED_IF_EMPTY] = None
     """The name of the primary metric at the close. None before format version 5."""
+    similar_member_ids: Annotated[tuple[str, ...], _OMITTED_IF_EMPTY] = ()
+    """Those of the newest `StandInResult` when the round was computed."""
 
 
 @dataclass(frozen=True)

@@ -211,6 +211,7 @@ def build_report(
         "stand_in": {"base_version": stand_in.base_version, "member_ids": list(stand_in.member_ids)}
         if (stand_in := publication.stand_in)
         else None,
+        "similar_member_ids": list(record.similar_member_ids),
         "stand_in_coverage": publication.stand_in_coverage,
     }
 

@@ -177,5 +177,6 @@ def anonymize_report(
         "stand_in": {**stand_in, "member_ids": keep_own_id(stand_in["member_ids"])}
         if (stand_in := report["stand_in"])
         else None,
+        "similar_member_ids": keep_own_id(report["similar_member_ids"]),
         "stand_in_coverage": report["stand_in_coverage"],
     }

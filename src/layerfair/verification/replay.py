@@ -196,6 +196,7 @@ def _replay_round(
         dropped_member_ids=report.get("dropped_member_ids", ()),
         is_direction_dropped=report.get("is_direction_dropped", False),
         stand_in=stand_in,
+        similar_member_ids=report.get("similar_member_ids", ()),
     )
     rejected_ids = {entry["member_id"] for entry in report["rejected_updates"]}
     rejected_ids -= list_aborted_member_ids(report)

@@ -1,6 +1,6 @@
 """History policy: an absent member's stored update decays with age, then expires.
 
-Measurements: journal/history.md and journal/absent-members.md.
+Measurements: journal/history.md, journal/absent-members.md and journal/late-learning.md.
 """
 
 from collections.abc import Collection, Mapping
@@ -60,17 +60,25 @@ def compute_staleness_weights(
 
 
 def compute_coverage(
-    rows: RowSummary, is_live: BoolArray, priorities: FloatArray, decay_weights: FloatArray
+    plan: RoundPlan,
+    rows: RowSummary,
+    is_live: BoolArray,
+    priorities: FloatArray,
+    decay_weights: FloatArray,
 ) -> float:
     """Return the live members' share of the priority of the live and the overdue members.
 
     The live members represent an overdue one, except for its priority above the median member's.
     That counts by the share of the first loss that training has removed, which it can lose again.
+    A live member with similar inputs represents it fully. A stand-in does not: longer steps would
+    raise its members' loss.
     """
+    similar_ids = set(plan.similar_member_ids)
+    is_unrepresented = [row.member_id not in similar_ids for row in plan.rows]
     latest, first = np.array([(loss.latest, loss.first) for loss in rows.losses]).T
     gains = np.maximum(1 - latest / np.maximum(first, np.median(first)), 0)
     excess_priorities = np.maximum(priorities - 1, 0) * decay_weights * gains
-    overdue_priority = excess_priorities[rows.ages > RECENT_ROUND_COUNT].sum()
+    overdue_priority = excess_priorities[(rows.ages > RECENT_ROUND_COUNT) & is_unrepresented].sum()
     live_priority = priorities[is_live].sum()
     return float(live_priority / (live_priority + overdue_priority))
 
