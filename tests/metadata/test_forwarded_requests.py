@@ -46,6 +46,8 @@ def clock(monkeypatch):
     clock = SimpleNamespace(now=1.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(forwarded, "time", clock)
     monkeypatch.setattr(forwarded, "COMMIT_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    # The overload factor is that of the process's latest PeerTable, which another test created.
+    monkeypatch.setattr(forwarded, "extend_timeout", lambda seconds: seconds)
     return clock
 
 

@@ -16,6 +16,7 @@ def test_failing_model_neither_stops_another_nor_excludes_its_servers(tmp_path):
         failing, working = (connect_to_model(cluster, name)[0] for name in ("failing", "default"))
         failing.complete_round()
         paths = [Scratch(server.data_directory, "failing").jobs for server in cluster.servers]
+        wait_until(lambda: all(path.is_dir() for path in paths))  # A round can omit a slow server.
         for path in paths:  # A dangling link can be neither used nor recreated.
             (link := path.with_name("link")).symlink_to(tmp_path / "absent")
             path.rename(path.with_name("previous"))

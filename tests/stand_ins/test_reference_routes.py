@@ -64,7 +64,8 @@ def test_only_the_newest_valid_reference_is_kept(cluster):
         return member.request("PUT", "/v1/reference", content, headers)
 
     first = create_file(1)
-    for content in (b"", first[:-1], first + b"\0", first.replace(b"values", b"others"), TARGETS):
+    unknown_kind = first.replace(b"values", b"others")
+    for content in (b"", b"text", first[:-1], first + b"\0", unknown_kind, TARGETS):
         assert put_file(content).problem == (422, "invalid_update")
     too_long = {"Content-Length": MAX_REFERENCE_BYTES + 1}
     assert put_file(b"", too_long).problem == (413, "body_too_large")

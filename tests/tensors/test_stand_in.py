@@ -130,6 +130,12 @@ def test_members_whose_rows_fail_are_left_out():
     assert np.isfinite(stand_in.delta["weight"]).all()
 
 
+def test_member_whose_targets_have_another_shape_is_left_out():
+    stand_in = compute_update(create_references(2), target_factors={"absent-1": np.ones((1, 1))})
+    assert stand_in.summary.member_ids == ("absent-0",)
+    assert stand_in.failures.keys() == {"absent-1"}
+
+
 def test_only_members_without_a_similar_present_member_are_selected():
     references = create_references(2) | {"like-present": create_reference(20)}
     assert select_members(create_request(references), references) == ["absent-0", "absent-1"]
