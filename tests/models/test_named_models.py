@@ -159,11 +159,53 @@ def test_retirement_decides_every_receipt_and_keeps_the_name(cluster, tmp_path):
         cluster.admin_kit, "cluster", "pause", "--model", "old", expected_code=1
     )
     copy_arguments = (cluster.admin_kit, "models", "add", "successor", "--from")
-    error = run_command(*copy_arguments, "old", expected_code=1)
+    error = run_command(*copy_arguments, "old:2", expected_code=1)
     assert "version 2 contains rejected updates" in error
-    run_command(*copy_arguments, "old:1")
+    run_command(*copy_arguments, "old")
     assert connect_to_model(cluster, "successor")[0].fetch_model().digest == model.digest
     assert "belongs to a retired model" in add_model(cluster, "old", expected_code=1)
+
+
+def publish_uncommitted_version(cluster, name):
+    """Add a model, and return a member, the committed version 1 and the unevaluated version 2."""
+    add_model(cluster, name, "--set", "evaluation_timeout=3600")
+    member = connect_to_model(cluster, name)[0]
+    committed = member.complete_round()
+    member.wait_for_report(1)
+    assert member.put_update("uncommitted", committed).status == 200
+    return member, committed, member.fetch_model(1)
+
+
+def test_copy_has_only_committed_updates(cluster):
+    member, committed, published = publish_uncommitted_version(cluster, "origin")
+
+    def copy_model(name, **source):
+        options = json.dumps({"source": {"model_name": "origin"} | source})
+        headers = {"Layerfair-Model-Options": options}
+        return RawApi(cluster.admin_kit).request("PUT", f"/v1/admin/models/{name}", b"", headers)
+
+    assert copy_model("before-commit").json["digest"] == committed.digest
+    for source in ({"version": 2}, {"includes_history": True}):
+        response = copy_model("after-commit", **source)
+        assert response.status == 503
+        assert "version 2 of model 'origin' is not committed" in response.json["detail"]
+    member.put_evaluation(published)
+    member.wait_for_report(2)
+    assert copy_model("after-commit", includes_history=True).json["digest"] == published.digest
+    for name in ("origin", "before-commit", "after-commit"):
+        run_command(cluster.admin_kit, "models", "retire", name)
+
+
+def test_retirement_is_refused_while_the_release_has_uncommitted_updates(cluster):
+    member, committed, _ = publish_uncommitted_version(cluster, "released")
+    run_command(cluster.admin_kit, "model", "release", 2, "--model", "released")
+    error = run_command(cluster.admin_kit, "models", "retire", "released", expected_code=1)
+    assert "includes the updates of round 2, which is not committed" in error
+    assert list_states(cluster.admin_kit)["released"] == "training"
+    run_command(cluster.admin_kit, "model", "release", 1, "--model", "released")
+    run_command(cluster.admin_kit, "models", "retire", "released")
+    assert member.get_receipt("uncommitted")["state"] == "rejected"
+    assert member.request("GET", "/v1/release").body == committed.content
 
 
 def test_replacing_a_named_model_restarts_no_worker(cluster, tmp_path):

@@ -12,6 +12,7 @@ from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
+from layerfair.rounds.aborts import has_uncommitted_updates
 from layerfair.rounds.models import (
     MODEL_RANGE,
     ModelRecord,
@@ -32,6 +33,7 @@ from layerfair.rounds.records import (
     get_revisions,
     list_records,
 )
+from layerfair.rounds.releases.records import get_releases
 from layerfair.storage.catalog import Intent
 
 MAX_ACTIVE_MODEL_COUNT = 16
@@ -168,13 +170,27 @@ def sort_member_ids(member_ids: Sequence[str] | None) -> tuple[str, ...] | None:
     return None if member_ids is None else tuple(sorted(set(member_ids)))
 
 
+def _refuse_uncommitted_release(model: Snapshot) -> None:
+    """Nothing could replace a release after the retirement had rejected its updates."""
+    published, release = get_record(model, keys.PUBLISHED, Published), get_releases(model).current
+    if release is None or not has_uncommitted_updates(model, published.model):
+        return
+    if release.version == published.version or release.model == published.model:
+        raise RequestError(
+            "conflict",
+            f"release {release.number} includes the updates of round {published.version}, which "
+            "is not committed, so the retirement would reject them; wait for the commit, or "
+            "release an earlier version",
+        )
+
+
 def retire_model(model_name: str) -> Action:
     """Reject the uncommitted updates (P1), release what only training needs, and end all writes.
 
     Receipts, reports, releases, pinned versions and the last committed version stay.
     """
     record_key = get_record_key(model_name)
-    compared_keys = (record_key, keys.OPEN_ROUND, keys.PUBLISHED, keys.COMMITTED)
+    compared_keys = (record_key, keys.OPEN_ROUND, keys.PUBLISHED, keys.COMMITTED, keys.RELEASES)
 
     def plan_change(snapshot: Snapshot) -> Change | None:
         refusal = "the default model cannot be retired; `layerfair cluster pause` stops its rounds"
@@ -184,6 +200,7 @@ def retire_model(model_name: str) -> Action:
         model = select_model(snapshot, model_name)
         published = get_record(model, keys.PUBLISHED, Published)
         committed_version = get_record(model, keys.COMMITTED, int)
+        _refuse_uncommitted_release(model)
         puts = {
             record_key: encode_json(replace(record, retired_at=time.time())),
             keys.PUBLISHED: encode_json(
@@ -196,13 +213,12 @@ def retire_model(model_name: str) -> Action:
         for number in range(first_number, get_record(model, keys.OPEN_ROUND, OpenRound).number + 1):
             key = keys.build_key(keys.REJECTIONS, number)
             puts[key] = encode_json(reasons | (find_record(model, key, dict[str, str]) or {}))
-        has_rejected_updates = committed_version < published.version and published.participant_count
         expired_keys, aborted_versions = [], {}
         for retained in list_records(model, keys.VERSIONS, RetainedVersion):
             key = keys.build_key(keys.VERSIONS, retained.version)
             if not retained.is_pinned and retained.version < committed_version:
                 expired_keys.append(key)
-            elif has_rejected_updates and retained.model == published.model:
+            elif has_uncommitted_updates(model, retained.model):
                 aborted_versions[key] = encode_json(replace(retained, is_aborted=True))
         transaction = Transaction(
             get_revisions(model, *compared_keys, *aborted_versions),

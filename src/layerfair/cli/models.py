@@ -83,7 +83,7 @@ def add_model(
     ] = None,
     source: Annotated[
         str | None,
-        typer.Option("--from", metavar="MODEL[:VERSION]", help="Copy this version, not a file."),
+        typer.Option("--from", metavar="MODEL[:VERSION]", help="Copy a committed version."),
     ] = None,
     includes_history: Annotated[
         bool,

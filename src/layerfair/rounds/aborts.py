@@ -23,6 +23,7 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.rounds.schedule import RoundState
+from layerfair.storage.layout import StoredModel
 
 
 def _has_scores(evaluations: Iterable[StoredEvaluation]) -> bool:
@@ -94,6 +95,16 @@ def list_abort_check_ranges(version: int) -> list[Range | str]:
     return [keys.PUBLISHED, keys.COMMITTED, keys.build_range(keys.EVALUATIONS, version)]
 
 
+def has_uncommitted_updates(snapshot: Snapshot, model: StoredModel) -> bool:
+    """Return whether `model` is the published one, and its round may still reject its updates."""
+    published = get_record(snapshot, keys.PUBLISHED, Published)
+    return (
+        model == published.model
+        and published.participant_count > 0
+        and get_record(snapshot, keys.COMMITTED, int) < published.version
+    )
+
+
 def refuse_abortable_version(snapshot: Snapshot, retained: RetainedVersion) -> None:
     """Raise RequestError if `retained` is aborted, or if a rollback to it would abort it.
 
@@ -101,11 +112,8 @@ def refuse_abortable_version(snapshot: Snapshot, retained: RetainedVersion) -> N
     """
     refuse_aborted_version(retained)
     published = get_record(snapshot, keys.PUBLISHED, Published)
-    if (
-        retained.model == published.model
-        and published.participant_count
-        and get_record(snapshot, keys.COMMITTED, int) < published.version
-        and not _has_scores(list_evaluations(snapshot, published.version))
+    if has_uncommitted_updates(snapshot, retained.model) and not _has_scores(
+        list_evaluations(snapshot, published.version)
     ):
         raise RequestError(
             "conflict",

@@ -18,7 +18,9 @@ class EligibleMembers(RequestBody):
 
 class ModelSource(RequestBody):
     model_name: ModelName
-    version: int | None = Field(default=None, ge=0, lt=10**12, description="Or else the latest.")
+    version: int | None = Field(
+        default=None, ge=0, lt=10**12, description="Or else the last committed one."
+    )
     includes_history: bool = False
 
 

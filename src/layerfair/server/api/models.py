@@ -13,11 +13,12 @@ from layerfair.admin_actions.audit import Action, Origin, apply_action, read_req
 from layerfair.admin_actions.round_control import get_retained_version
 from layerfair.backup.manifest import compute_file_digest
 from layerfair.config import parse_settings
-from layerfair.errors import RequestError
-from layerfair.metadata import MetadataStore
+from layerfair.errors import RequestError, UnavailableError
+from layerfair.metadata import MetadataStore, Snapshot
 from layerfair.protocol.attachments import Attachment
 from layerfair.protocol.models import DEFAULT_MODEL, MODELS_PATH, check_model_name
 from layerfair.rounds import keys
+from layerfair.rounds.aborts import has_uncommitted_updates
 from layerfair.rounds.models import ModelRecord, list_model_records, read_all_models, select_model
 from layerfair.rounds.records import Published, find_record, get_record, get_settings
 from layerfair.server.api import model_documents as documents
@@ -107,6 +108,19 @@ async def _add_uploaded_model(
         await add_model(request.app[NODE], new, arguments, origin)
 
 
+def _select_version(snapshot: Snapshot, source: documents.ModelSource) -> int:
+    """The default is the last committed version, if it can replace an uncommitted latest one."""
+    if source.version is not None:
+        return source.version
+    published = get_record(snapshot, keys.PUBLISHED, Published)
+    if source.includes_history or not has_uncommitted_updates(snapshot, published.model):
+        return published.version
+    version = get_record(snapshot, keys.COMMITTED, int)
+    is_retained = snapshot.get(keys.build_key(keys.VERSIONS, version)) is not None
+    is_usable = is_retained and not published.lineage.is_discarded(version)
+    return version if is_usable else published.version
+
+
 async def _read_source(
     request: web.Request,
     record: ModelRecord,
@@ -114,11 +128,12 @@ async def _read_source(
     options: documents.NewModelOptions,
 ) -> NewModel:
     context = (await request.app[SERVED_MODELS].read_model(source.model_name)).context
+    ranges = map(keys.build_range, (keys.VERSIONS, keys.MEMBERS))
     snapshot = await context.metadata.read(
-        keys.PUBLISHED, keys.REVOCATIONS, *map(keys.build_range, (keys.VERSIONS, keys.MEMBERS))
+        keys.PUBLISHED, keys.COMMITTED, keys.REVOCATIONS, *ranges
     )
     published = get_record(snapshot, keys.PUBLISHED, Published)
-    version = published.version if source.version is None else source.version
+    version = _select_version(snapshot, source)
     retained = get_retained_version(snapshot, version)
     if retained.is_aborted:
         raise RequestError(
@@ -130,6 +145,11 @@ async def _read_source(
             f"model {source.model_name!r} has no history of version {version}: only the latest "
             f"version of an active model has one, after the first round. The latest is "
             f"{published.version}",
+        )
+    if has_uncommitted_updates(snapshot, retained.model):
+        raise UnavailableError(
+            f"version {version} of model {source.model_name!r} is not committed yet, so its "
+            "updates may still be rejected. Its members must evaluate it first"
         )
     revoked_ids = set(find_record(snapshot, keys.REVOCATIONS, list[str]) or ())
     enrollments = models.list_enrollments(snapshot).items()
