@@ -93,21 +93,41 @@ def test_challenger_with_other_tensors_is_compared_and_promoted(cluster):
             assert all(np.array_equal(weights[name], trained.weights[name]) for name in weights)
 
 
+class VersionScores(PerturbedModel):
+    def evaluate_weights(self):
+        return Evaluation(0.5, 0.75 if self.model.version else 0.5, 100)
+
+
 def test_member_loop_compares_a_challenger_with_the_same_tensors(cluster):
     admin = cluster.admin_kit
     run_command(admin, "models", "add", "copy", "--from", "default", "--challenges", "default")
     connect_to_model(cluster, "copy")[1].complete_round()
     run_command(admin, "model", "release", 1, "--model", "copy")
-
-    class VersionScores(PerturbedModel):
-        def evaluate_weights(self):
-            return Evaluation(0.5, 0.75 if self.model.version else 0.5, 100)
-
     kit = cluster.member_kits["member-001"]
     assert fetch_attachments(kit, model_name="copy") == {"old.json": b"1"}
     assert list(iterate_versions(kit, VersionScores(), model_name="copy", once=True)) == [1]
     result = read_json(admin, "models", "compare", "copy")["result"]["worst_decile"]
     assert (result["challenger"], result["champion"]) == (0.75, 0.5)
+
+
+@pytest.mark.parametrize("is_released", [True, False])
+def test_member_loop_does_not_compare_releases_with_other_attachments(cluster, caplog, is_released):
+    """The loop's rows are prepared with the challenger's latest attachments."""
+    admin, kit = cluster.admin_kit, cluster.member_kits["member-001"]
+    run_command(admin, "models", "add", "copy", "--from", "default", "--challenges", "default")
+    if is_released:
+        attach_file(cluster, "copy", "old.json", b"2")
+    connect_to_model(cluster, "copy")[1].complete_round()
+    run_command(admin, "model", "release", 1, "--model", "copy")
+    if not is_released:
+        attach_file(cluster, "copy", "old.json", b"2")
+    assert fetch_attachments(kit, 1, model_name="copy") == {
+        "old.json": b"2" if is_released else b"1"
+    }
+
+    assert list(iterate_versions(kit, VersionScores(), model_name="copy", once=True)) == [1]
+    assert read_json(admin, "models", "compare", "copy")["compared_member_count"] == 0
+    assert "attachments differ in old.json; call compare_challenger" in caplog.text
 
 
 def test_comparison_needs_the_current_releases_and_equal_rows(cluster):

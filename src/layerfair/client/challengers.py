@@ -7,12 +7,14 @@ from dataclasses import dataclass, field
 from os import PathLike
 
 from layerfair.client.api import Client, encode_evaluation_fields
+from layerfair.client.attachments import list_attachments
 from layerfair.client.download import Model
 from layerfair.client.errors import ApiError, EvaluationWindowClosedError
 from layerfair.client.local_model import LocalModel
 from layerfair.client.random_state import preserve_random_state
 from layerfair.client.releases import Release
 from layerfair.errors import LayerfairError
+from layerfair.protocol.attachments import select_digests
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.models import COMPARISON_PATH, DEFAULT_MODEL
 from layerfair.protocol.primary_metric import request_metric
@@ -44,7 +46,7 @@ def _submit_comparison(
     client: Client,
     state_directory: str | PathLike[str] | None,
     evaluate: ReleaseEvaluator,
-    check_releases: Callable[[Release, Release], bool] = lambda *releases: True,
+    check_releases: Callable[[Release, Release, Client], bool] = lambda *arguments: True,
 ) -> bool:
     transport = client.transport
     if not (task := transport.request_json("GET", COMPARISON_PATH))["is_due"]:
@@ -56,8 +58,8 @@ def _submit_comparison(
         state_directory=state_directory,
     ) as champion_client:
         challenger, champion = client.fetch_release(), champion_client.fetch_release()
-    if not (challenger and champion and check_releases(challenger, champion)):
-        return False
+        if not (challenger and champion and check_releases(challenger, champion, champion_client)):
+            return False
 
     def evaluate_release(model_name: str, release: Release) -> dict[str, object]:
         with preserve_random_state(), request_metric(task["primary_metric"]):
@@ -79,7 +81,7 @@ def _list_shapes(release: Release) -> dict[str, tuple[int, ...]]:
 
 @dataclass
 class LoopComparison:
-    """A challenger's member loop compares by itself, if its model can load both releases."""
+    """A challenger's member loop compares by itself, if its model and its rows fit both releases."""
 
     client: Client
     local_model: LocalModel
@@ -93,7 +95,7 @@ class LoopComparison:
             return
         retry_timeout, transport.retry_timeout = transport.retry_timeout, _LOOP_TIMEOUT_SECONDS
         try:
-            _submit_comparison(self.client, self.state_directory, self._evaluate, self._can_load)
+            _submit_comparison(self.client, self.state_directory, self._evaluate, self._can_run)
         except (LayerfairError, OSError) as error:
             if isinstance(error, ApiError) and error.code == "not_found":
                 self._is_possible = False  # The model is not a challenger.
@@ -102,15 +104,31 @@ class LoopComparison:
         finally:
             transport.retry_timeout = retry_timeout
 
-    def _can_load(self, challenger: Release, champion: Release) -> bool:
-        has_same_tensors = _list_shapes(challenger) == _list_shapes(champion)
-        self._is_possible = has_same_tensors and not self.local_model.list_local_names()
-        if not self._is_possible:
-            logger.warning(
-                "this loop cannot evaluate the champion, because %s; call compare_challenger",
-                "it has local tensors" if has_same_tensors else "the models have other tensors",
-            )
-        return self._is_possible
+    def _can_run(self, challenger: Release, champion: Release, champion_client: Client) -> bool:
+        if _list_shapes(challenger) != _list_shapes(champion):
+            reason = "the models have other tensors"
+        elif self.local_model.list_local_names():
+            reason = "it has local tensors"
+        elif names := self._list_changed_attachments(challenger, champion, champion_client):
+            reason = f"the attachments differ in {', '.join(names)}"
+        else:
+            return True
+        self._is_possible = False
+        logger.warning(
+            "this loop cannot evaluate the champion, because %s; call compare_challenger", reason
+        )
+        return False
+
+    def _list_changed_attachments(
+        self, challenger: Release, champion: Release, champion_client: Client
+    ) -> list[str]:
+        """The loop's rows are prepared with the latest files, so both releases must have those."""
+        latest = select_digests(revisions := list_attachments(self.client.transport))
+        released = (
+            select_digests(revisions, challenger.version),
+            select_digests(list_attachments(champion_client.transport), champion.version),
+        )
+        return sorted({name for files in released for name, _ in files.items() ^ latest.items()})
 
     def _evaluate(self, model_name: str, release: Release) -> Evaluation:
         model = Model(release.version, release.digest, release.published_weights)
