@@ -95,6 +95,12 @@ def test_options_resolve_the_decimal_mark_and_the_encoding(tmp_path):
         assert table.to_numpy().tolist() == [[amount, "caf\u00e9"]]
 
 
+def test_preprocessing_matches_a_category_in_another_case_unless_that_is_ambiguous():
+    preprocessing = Preprocessing(standardizations={}, vocabularies={"code": ["AB", "ab", "Web"]})
+    features = preprocessing.transform(pd.DataFrame({"code": ["WEB", "web", "AB", "ab", "Ab"]}))
+    assert features.tolist() == [[0, 0, 1], [0, 0, 1], [1, 0, 0], [0, 1, 0], [0, 0, 0]]
+
+
 def test_preprocessing_standardizes_and_encodes_in_a_fixed_order():
     preprocessing = Preprocessing(
         standardizations={"amount": {"mean": 7, "scale": 0.5}},

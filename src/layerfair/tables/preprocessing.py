@@ -1,6 +1,8 @@
 """Turn a table into the same features at every member."""
 
 import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Literal, Self
 
 import numpy as np
@@ -17,10 +19,19 @@ class Standardization(Document):
     scale: Annotated[float, Field(gt=0)]
 
 
+def _match_categories(categories: Iterable[str], vocabulary: Sequence[str]) -> dict[str, int]:
+    """Return the index of each category's equal entry, or else of its only one in another case."""
+    counts = Counter(map(str.casefold, vocabulary))
+    folded = {c.casefold(): i for i, c in enumerate(vocabulary) if counts[c.casefold()] == 1}
+    matches = {c: folded[c.casefold()] for c in categories if c.casefold() in folded}
+    return matches | {category: index for index, category in enumerate(vocabulary)}
+
+
 class Preprocessing(Document):
     """The features are the standardized numeric columns, then the one-hot categorical ones.
 
     A missing number is the mean. A missing category, or one outside the vocabulary, is all zeros.
+    A category's case matters only between entries of the vocabulary that differ in nothing else.
     """
 
     format_version: Literal[1] = 1
@@ -71,9 +82,9 @@ class Preprocessing(Document):
             features[:, offset] = values.fillna(0.0)
             offset += 1
         for name, vocabulary in self.vocabularies.items():
-            index_by_category = {category: i for i, category in enumerate(vocabulary, offset)}
+            index_by_category = _match_categories(table[name].unique(), vocabulary)
             indexes = table[name].map(index_by_category).to_numpy(np.float64)
             (rows,) = np.nonzero(~np.isnan(indexes))
-            features[rows, indexes[rows].astype(int)] = 1.0
+            features[rows, offset + indexes[rows].astype(int)] = 1.0
             offset += len(vocabulary)
         return features
