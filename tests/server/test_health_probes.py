@@ -131,3 +131,18 @@ async def test_equally_slow_disks_change_nothing(table, monitor):
         await probe_disk(monitor, 2)
     assert list_successors(table, 2) == []
     assert list_job_servers(table) == (0, 1, 2)
+
+
+async def test_cancelled_disk_probe_cancels_its_measurement(table, monkeypatch):
+    monitor, measurements = create_monitor(table, 0), asyncio.Queue()
+
+    async def measure_disk_latency():
+        measurements.put_nowait(asyncio.current_task())
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(monitor, "_measure_disk_latency", measure_disk_latency)
+    probe = asyncio.create_task(monitor.probe_disk())
+    measurement = await measurements.get()
+    probe.cancel()
+    await asyncio.wait([probe])
+    assert measurement.cancelling()

@@ -75,7 +75,12 @@ class HealthMonitor:
 
     async def probe_disk(self) -> None:
         probe = asyncio.create_task(self._measure_disk_latency())
-        if not (await asyncio.wait([probe], timeout=_MAX_DISK_PROBE_SECONDS))[0]:
+        try:
+            await asyncio.wait([probe], timeout=_MAX_DISK_PROBE_SECONDS)
+        except asyncio.CancelledError:
+            probe.cancel()  # `asyncio.wait` leaves it running.
+            raise
+        if not probe.done():
             duration = format_duration(_MAX_DISK_PROBE_SECONDS)
             self._set_problem("disk_failing", f"writes to the disk take more than {duration}")
             await asyncio.gather(probe, return_exceptions=True)
