@@ -81,7 +81,7 @@ def _list_shapes(release: Release) -> dict[str, tuple[int, ...]]:
 
 @dataclass
 class LoopComparison:
-    """A challenger's member loop compares by itself, if its model and its rows fit both releases."""
+    """A challenger's member loop compares by itself, if its model and rows fit both releases."""
 
     client: Client
     local_model: LocalModel
