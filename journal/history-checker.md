@@ -445,3 +445,24 @@ known scores, and the old base numbers in a renumbered round. The first two are 
 | c71b228, with that fix | The second, with the same seeds | 3 and 5 | 19 and 20 | No violation |
 
 The campaigns were not repeated on an idle machine, so the load is only the likely cause of their stalls.
+
+## Results of release 0.5.0
+
+One 32-core machine ran these campaigns beside the test suite, at a load average of 22 to 52. Each ran once. Those on five servers had
+`--models 2000 200000 --merged`, and the one on three had `--stand-ins`. No checked model had a violation, and no stall of `default` exceeded 15 s.
+
+| Commit | Seed | Servers | Faults | Kinds | Rounds replayed: `default` | 2,000 values | 200,000 values | Longest stall of `default` |
+|---|---|---|---|---|---|---|---|---|
+| 594156db | 9501 | 5 | 19 | 19 | 221 | 186 | 182 | 11.4 s, `corrupt_fragments` |
+| 2e6800e0 | 9503 | 5 | 6 | 6 | 53 | 57 | 53 | 9.0 s, `paused_coordinator` |
+| 2e6800e0 | 9502 | 3 | 36 | 19 | 512 | | | 8.0 s, `degraded_then_destroyed` |
+
+| Servers | Kinds |
+|---|---|
+| Both | `kill`, `pause`, `power_loss`, `cluster_power_loss`, `majority_killed`, `paused_coordinator`, `killed_http_worker`, `empty_disk`, `old_disk`, `empty_disk_then_kill`, `corrupt_fragments`, `degraded_then_destroyed`, `full_disk`, `slow_disk`, `partition`, `one_way_partition`, `lost_replies` |
+| 5 | `all_disks_low`, `lost_write_old_disk`, `mixed_minority`, `majority_partitioned`, `deposed_etcd_leader`, `killed_etcd`, `paused_http_worker`, `model_replaced_then_fault` |
+| 3 | `killed_compute_worker`, `rollback_then_kill` |
+
+The absent member got a new stand-in after every fault. The PyTorch model committed after every fault, but the checker does not cover it.
+The named models' histories have no fault records, so the limit of 15 s does not apply to them. Their longest gaps were 18.7 and 19.4 s, including
+any time without a majority; that of `default` was 17.6 s, in `lost_write_old_disk`. The other kinds, including clock skew and all topologies, were not run.
