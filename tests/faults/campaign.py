@@ -123,6 +123,9 @@ def run_campaign(arguments):
         force_sketches(directory, pytest.MonkeyPatch(), constants)
     elif constants:
         Injector(directory, pytest.MonkeyPatch(), constants=constants)
+    if arguments.stand_ins and not arguments.kinds:  # Topologies need the absent member's kit.
+        kinds = list_scenarios(arguments.in_namespaces).keys() - TOPOLOGY_SCENARIOS.keys()
+        arguments.kinds = sorted(kinds)
     has_topologies = TOPOLOGY_SCENARIOS.keys() & (arguments.kinds or TOPOLOGY_SCENARIOS)
     training_count = arguments.servers if has_topologies else 0
     with start_testbed(
