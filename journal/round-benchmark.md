@@ -1,6 +1,6 @@
 # Generating and verifying the round benchmark's load
 
-Figures are from 8 cores of an AMD EPYC VM that other jobs were also using.
+Unless a section names its machine, figures are from 8 cores of an AMD EPYC VM that other jobs were also using.
 
 ## Problem
 
@@ -49,3 +49,113 @@ participant then downloads the version and evaluates it, so the commit tells eve
 downloads are complete. Uploads and downloads therefore never overlap, with no other channel between
 the machines. `--close-delay` pauses the rounds through the administrator's API. Holding back the last
 update would need no credential, but the close would still follow an acknowledgement at once.
+
+## 0.4.0 (cd14299) against 0.5.0 (9ac35c2)
+
+[Performance](../docs/performance.md#the-reference-load-on-one-machine) has the command.
+Three alternating runs each, with no warm-up run, on an otherwise idle 32-core AMD EPYC VM with 128 GiB on a shared host, with etcd 3.4.23.
+All six runs exited 0, and all 24 models matched the float64 reference (largest error 0.60 of the tolerance).
+In round 4, the coordinator and one more server were killed 0.55-0.74 s after the close.
+
+### Healthy rounds 2 and 3 (six values per commit)
+
+| Median (range) | cd14299 | 9ac35c2 | Ratio of medians | Ranges overlap |
+|---|---|---|---|---|
+| Servers' CPU (core-s) | 337 (281-433) | 263 (216-317) | 0.78 | yes |
+| Close to publication (s) | 5.39 (3.48-7.10) | 3.85 (3.31-4.57) | 0.71 | yes |
+| Close to first response (s) | 5.49 (3.56-7.21) | 4.15 (3.38-4.86) | 0.76 | yes |
+| Close to whole download (s) | 6.07 (3.96-8.43) | 5.04 (3.83-5.67) | 0.83 | yes |
+| Acknowledgement p99 (s) | 4.08 (1.15-15.30) | 2.60 (0.88-7.90) | 0.64 | yes |
+| Uploads (s) | 23.55 (12.13-30.55) | 16.48 (10.93-23.80) | 0.70 | yes |
+| Whole round (s) | 29.48 (17.46-39.55) | 21.65 (15.58-29.64) | 0.73 | yes |
+| Peak memory of a server (GB) | 1.89 (1.58-2.05) | 1.71 (1.55-1.95) | 0.91 | yes |
+
+### Round 4, two servers killed (three values per commit)
+
+| Median (range) | cd14299 | 9ac35c2 | Ratio of medians | Ranges overlap |
+|---|---|---|---|---|
+| Servers' CPU (core-s) | 410 (335-411) | 321 (280-344) | 0.78 | yes |
+| Close to publication (s) | 13.69 (10.09-14.10) | 8.87 (8.21-9.95) | 0.65 | no |
+| Close to first response (s) | 13.81 (10.18-14.21) | 8.97 (8.32-10.11) | 0.65 | no |
+| Close to whole download (s) | 14.31 (10.56-14.80) | 9.84 (9.11-10.90) | 0.69 | yes |
+| Acknowledgement p99 (s) | 3.95 (3.54-5.61) | 4.39 (3.23-6.08) | 1.11 | yes |
+| Uploads (s) | 20.74 (18.60-21.20) | 17.24 (15.43-23.73) | 0.83 | yes |
+| Whole round (s) | 35.90 (29.58-36.23) | 28.49 (24.93-34.08) | 0.79 | yes |
+| Peak memory of a server (GB) | 2.13 (1.80-2.13) | 2.04 (1.96-2.07) | 0.96 | yes |
+
+### Every round, in the order of execution
+
+| Commit | Run | Round | Servers' CPU (core-s) | Close to publication (s) | Close to first response (s) | Close to whole download (s) | Acknowledgement p99 (s) | Uploads (s) | Whole round (s) | Peak memory of a server (GB) | Verified |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| cd14299 | 1 | 1 | 386.79 | 6.66 | 6.93 | 9.34 | 3.02 | 27.99 | 39.58 | 1.22 | yes |
+| cd14299 | 1 | 2 | 433.41 | 6.54 | 6.80 | 8.43 | 15.30 | 30.55 | 39.55 | 1.63 | yes |
+| cd14299 | 1 | 3 | 392.56 | 7.10 | 7.21 | 7.86 | 5.82 | 26.03 | 34.64 | 1.80 | yes |
+| cd14299 | 1 | 4 | 409.83 | 14.10 | 14.21 | 14.80 | 5.61 | 20.74 | 36.23 | 1.80 | yes |
+| 9ac35c2 | 1 | 1 | 235.05 | 4.53 | 4.87 | 6.02 | 3.03 | 23.20 | 29.96 | 1.49 | yes |
+| 9ac35c2 | 1 | 2 | 259.87 | 4.57 | 4.86 | 5.67 | 0.88 | 12.89 | 18.74 | 1.68 | yes |
+| 9ac35c2 | 1 | 3 | 316.52 | 4.48 | 4.75 | 5.53 | 7.18 | 23.80 | 29.64 | 1.95 | yes |
+| 9ac35c2 | 1 | 4 | 320.58 | 9.95 | 10.11 | 10.90 | 4.39 | 17.24 | 28.49 | 2.07 | yes |
+| cd14299 | 2 | 1 | 258.23 | 3.54 | 3.62 | 4.19 | 1.48 | 13.83 | 18.48 | 1.20 | yes |
+| cd14299 | 2 | 2 | 304.04 | 4.26 | 4.36 | 4.84 | 2.07 | 14.42 | 19.81 | 1.58 | yes |
+| cd14299 | 2 | 3 | 370.66 | 6.19 | 6.32 | 7.02 | 5.55 | 24.94 | 32.55 | 1.97 | yes |
+| cd14299 | 2 | 4 | 411.24 | 13.69 | 13.81 | 14.31 | 3.95 | 21.20 | 35.90 | 2.13 | yes |
+| 9ac35c2 | 2 | 1 | 211.31 | 2.70 | 2.80 | 3.80 | 4.22 | 14.65 | 18.73 | 1.26 | yes |
+| 9ac35c2 | 2 | 2 | 228.31 | 3.89 | 4.21 | 5.23 | 1.54 | 12.10 | 17.85 | 1.56 | yes |
+| 9ac35c2 | 2 | 3 | 276.84 | 3.81 | 4.09 | 4.85 | 7.90 | 20.08 | 25.73 | 1.74 | yes |
+| 9ac35c2 | 2 | 4 | 344.23 | 8.87 | 8.97 | 9.84 | 6.08 | 23.73 | 34.08 | 1.96 | yes |
+| cd14299 | 3 | 1 | 238.34 | 2.98 | 3.06 | 3.52 | 1.04 | 11.66 | 15.35 | 1.27 | yes |
+| cd14299 | 3 | 2 | 281.34 | 3.48 | 3.56 | 3.96 | 2.61 | 22.17 | 26.41 | 2.05 | yes |
+| cd14299 | 3 | 3 | 281.76 | 4.59 | 4.66 | 5.12 | 1.15 | 12.13 | 17.46 | 2.00 | yes |
+| cd14299 | 3 | 4 | 335.22 | 10.09 | 10.18 | 10.56 | 3.54 | 18.60 | 29.58 | 2.13 | yes |
+| 9ac35c2 | 3 | 1 | 186.82 | 2.33 | 2.48 | 3.34 | 1.38 | 12.17 | 15.63 | 1.33 | yes |
+| 9ac35c2 | 3 | 2 | 216.49 | 3.37 | 3.47 | 4.25 | 0.93 | 10.93 | 15.58 | 1.55 | yes |
+| 9ac35c2 | 3 | 3 | 266.14 | 3.31 | 3.38 | 3.83 | 3.66 | 20.22 | 24.56 | 1.90 | yes |
+| 9ac35c2 | 3 | 4 | 280.26 | 8.21 | 8.32 | 9.11 | 3.23 | 15.43 | 24.93 | 2.04 | yes |
+
+### Limits
+
+- **The host was busy at first, which favors 9ac35c2.** In the order of execution, the vCPUs waited 2,097, 804, 588, 260, 3 and 4 s for the host,
+  so 0.4.0 ran under more contention in two of the three pairs. The ratios of medians probably overstate the gain.
+- Only the third pair was undisturbed. There, the healthy rounds took 216-266 core-s against 281-282 at 0.4.0, and 3.3-3.4 s against 3.5-4.6 s from close to publication.
+  With two servers killed, that time was 8.2 s against 10.1 s. The whole download ended after 3.8-4.3 s against 4.0-5.1 s.
+- Round 3's acknowledgement p99 is worse at 9ac35c2 in every pair: 7.2, 7.9 and 3.7 s against 5.8, 5.6 and 1.2 s. Round 2's is better in every pair. The cause was not investigated.
+- Round 4's uploads and acknowledgements precede the kills, so they say nothing about uploads during a failure.
+- Members request only headers, and the whole download is one observer's. Later commits were not measured.
+
+### The CPU roofline
+
+It is computed from the measured cost per byte of copies, encryption, hashing, erasure coding and writes, for nine servers. An upload needs 27 ms, so 400 need 11 core-s.
+The Gram matrix needs about 10 core-s at 128 integer products a cycle, one pass 0.6, and building the model under 0.1. The sum, about 21 core-s, omits metadata, supervision and downloads.
+
+## An earlier comparison: 0.4.0 against af317ba
+
+The same command and kind of machine, earlier in the development of 0.5.0. In the healthy rounds, the medians were 282 core-s at 0.4.0 against 245, and 4.3 s against 3.8 s
+from close to publication. The acknowledgement p99 was worse at af317ba, 2.8 s against 1.0 s, with overlapping ranges.
+The vCPUs waited 467, 28 and 47 s for the host in the runs of 0.4.0, and 137, 54 and 53 s in those of af317ba.
+
+| Commit | Run | Round | Servers' CPU (core-s) | Close to publication (s) | Close to first response (s) | Close to whole download (s) | Acknowledgement p99 (s) | Uploads (s) | Whole round (s) | Peak memory of a server (GB) | Verified |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| cd14299 | 1 | 1 | 301.73 | 3.41 | 3.50 | 4.35 | 0.98 | 14.78 | 20.81 | 1.21 | yes |
+| cd14299 | 1 | 2 | 318.38 | 4.27 | 4.37 | 4.84 | 1.02 | 15.43 | 20.66 | 1.49 | yes |
+| cd14299 | 1 | 3 | 328.05 | 5.79 | 5.90 | 6.52 | 0.93 | 14.30 | 21.21 | 1.55 | yes |
+| cd14299 | 1 | 4 | 397.67 | 14.01 | 14.12 | 14.65 | 2.96 | 19.10 | 34.06 | 1.58 | yes |
+| af317ba | 1 | 1 | 179.86 | 2.24 | 2.34 | 3.18 | 1.33 | 12.46 | 15.77 | 1.34 | yes |
+| af317ba | 1 | 2 | 243.76 | 4.05 | 4.31 | 5.03 | 4.74 | 17.35 | 23.15 | 1.70 | yes |
+| af317ba | 1 | 3 | 246.72 | 3.69 | 3.81 | 4.99 | 0.94 | 11.72 | 16.90 | 1.66 | yes |
+| af317ba | 1 | 4 | 313.16 | 10.34 | 10.44 | 11.35 | 3.13 | 16.85 | 28.96 | 1.84 | yes |
+| cd14299 | 2 | 1 | 253.59 | 2.74 | 2.84 | 3.37 | 0.81 | 12.54 | 16.02 | 1.10 | yes |
+| cd14299 | 2 | 2 | 282.21 | 4.29 | 4.37 | 4.81 | 3.42 | 19.13 | 24.99 | 1.81 | yes |
+| cd14299 | 2 | 3 | 276.98 | 4.31 | 4.37 | 4.79 | 0.95 | 12.34 | 17.47 | 1.78 | yes |
+| cd14299 | 2 | 4 | 374.24 | 11.77 | 11.87 | 12.31 | 4.43 | 18.38 | 31.08 | 2.00 | yes |
+| af317ba | 2 | 1 | 173.76 | 1.99 | 2.11 | 2.70 | 1.14 | 10.94 | 14.19 | 1.21 | yes |
+| af317ba | 2 | 2 | 220.61 | 3.83 | 3.91 | 4.34 | 2.53 | 16.76 | 21.67 | 1.60 | yes |
+| af317ba | 2 | 3 | 248.84 | 3.63 | 3.91 | 4.72 | 6.78 | 17.76 | 22.88 | 1.81 | yes |
+| af317ba | 2 | 4 | 278.16 | 9.67 | 9.80 | 10.74 | 1.41 | 11.56 | 22.64 | 1.80 | yes |
+| cd14299 | 3 | 1 | 239.72 | 2.74 | 2.81 | 3.32 | 0.85 | 11.96 | 15.58 | 1.13 | yes |
+| cd14299 | 3 | 2 | 281.59 | 4.29 | 4.38 | 4.81 | 2.48 | 13.20 | 18.41 | 1.57 | yes |
+| cd14299 | 3 | 3 | 282.22 | 4.34 | 4.42 | 4.83 | 1.02 | 11.63 | 16.80 | 1.64 | yes |
+| cd14299 | 3 | 4 | 368.91 | 11.60 | 11.72 | 12.20 | 3.45 | 18.84 | 31.45 | 1.86 | yes |
+| af317ba | 3 | 1 | 178.50 | 2.25 | 2.35 | 3.16 | 1.05 | 10.46 | 13.71 | 1.30 | yes |
+| af317ba | 3 | 2 | 241.26 | 4.57 | 4.70 | 5.53 | 2.52 | 19.23 | 25.43 | 1.74 | yes |
+| af317ba | 3 | 3 | 259.58 | 3.63 | 3.74 | 4.19 | 3.09 | 15.31 | 20.14 | 1.82 | yes |
+| af317ba | 3 | 4 | 280.24 | 9.49 | 9.59 | 10.56 | 2.36 | 13.68 | 24.64 | 1.86 | yes |
