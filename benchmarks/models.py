@@ -2,9 +2,12 @@
 
 It prints a small model's time from close to download, alone and beside a large one; the servers'
 CPU time for three models, one after another and together; and their CPU use with idle models.
+`--parts reference` times the small model beside the verified reference load of round.py.
 """
 
 import argparse
+import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -14,6 +17,8 @@ from pathlib import Path
 
 import numpy as np
 import psutil
+from round_support.export import REPORTS_NAME
+from round_support.workload import Workload
 
 from layerfair import Client, Evaluation
 from layerfair.admin.model_upload import upload_model
@@ -93,9 +98,58 @@ def compare_latencies(cluster, loads, round_count, pool):
     large = pool.submit(train_model, cluster, "large", loads["large"][1], 10**6, stop)
     beside = train_model(cluster, "small", loads["small"][1], round_count)
     stop.set()
-    for label, values in (("alone", alone), (f"beside {len(large.result())} large rounds", beside)):
+    print_latencies({"alone": alone, f"beside {len(large.result())} large rounds": beside})
+
+
+def print_latencies(latencies_by_label):
+    for label, values in latencies_by_label.items():
         median, p99 = np.percentile(values, [50, 99])
-        print(f"small model {label}: median {median:.3f} s, p99 {p99:.3f} s")
+        print(
+            f"small model {label}: median {median:.3f} s, p99 {p99:.3f} s, "
+            f"max {max(values):.3f} s, {len(values)} rounds",
+            flush=True,
+        )
+
+
+def run_round_benchmark(*arguments):
+    script = Path(__file__).with_name("round.py")
+    subprocess.run([sys.executable, script, *map(str, arguments)], check=True)
+
+
+def compare_beside_reference_load(directory, arguments, pool):
+    """The default model has the load of round.py, in which a third of the members are absent."""
+    member_count = arguments.reference_members
+    live_count = 2 * member_count // 3
+    options = ("--members", member_count, "--live", live_count, "--rounds", 3)
+    options += ("--parameters", arguments.large_values)
+    model_path, records_path = directory / "0.safetensors", directory / "members.jsonl"
+    run_round_benchmark("model", *options, "--output", model_path)
+    with LocalCluster.create(
+        directory / "cluster",
+        model_path,
+        arguments.servers,
+        Workload(member_count=member_count, live_count=live_count).member_ids,
+        RoundSettings(round_seconds=0.05, min_updates=live_count, evaluation_timeout=600),
+    ) as cluster:
+        add_model(cluster, "small", 20_000, 2)
+        train_model(cluster, "small", 2, 1)
+        latencies = {"alone": train_model(cluster, "small", 2, arguments.small_rounds)}
+        kit = next(iter(cluster.member_kits.values()))
+        load_options = ("--kits", kit.parent, "--output", records_path, "--downloads", "headers")
+        load_options += ("--processes", min(24, member_count), "--transfers", 4)
+        stop = threading.Event()
+        load = pool.submit(run_round_benchmark, "members", *options, *load_options)
+        load.add_done_callback(lambda _: stop.set())
+        with Client(kit) as client:
+            while not (load.done() or client.get_status()["update_count"]):
+                time.sleep(0.1)
+        latencies["beside the reference load"] = train_model(cluster, "small", 2, 10**6, stop)
+        load.result()
+        print_latencies(latencies)
+        export_options = ("--admin-kit", cluster.admin_kit, "--directory", directory)
+        run_round_benchmark("export", *options, *export_options)
+    run_round_benchmark("summarize", records_path, directory / REPORTS_NAME)
+    run_round_benchmark("verify", "--directory", directory)
 
 
 def compare_cpu_times(cluster, loads, round_count, pool):
@@ -117,7 +171,9 @@ def main():
     parser.add_argument("--small-rounds", type=int, default=100)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--idle-seconds", type=float, default=30)
-    parser.add_argument("--parts", nargs="+", default=["idle", "load"], choices=["idle", "load"])
+    parser.add_argument("--reference-members", type=int, default=600)
+    parts = ["idle", "load", "reference"]
+    parser.add_argument("--parts", nargs="+", default=parts[:2], choices=parts)
     arguments = parser.parse_args()
     loads = {
         "small": (20_000, 2),
@@ -152,6 +208,10 @@ def main():
                 for _ in range(arguments.repeats):
                     compare_latencies(cluster, loads, arguments.small_rounds, pool)
                     compare_cpu_times(cluster, loads, 3, pool)
+        if "reference" in arguments.parts:
+            for _ in range(arguments.repeats):
+                with tempfile.TemporaryDirectory() as run_directory:
+                    compare_beside_reference_load(Path(run_directory), arguments, pool)
 
 
 if __name__ == "__main__":
