@@ -18,3 +18,10 @@ Functions with a case over 3 s are marked `slow`, and only the full run includes
 and failed in its teardown after the skip.
 
 A test that starts a process only to run a command also leaves the fast tier. That is intended: each start imports the package again.
+
+## Connections identified by one address
+
+`test_only_the_downloads_of_revoked_credentials_end` failed once on a busy machine. It searched all of the machine's connections for its own source
+address, but Linux reuses a source port for different destinations: of 1,000 connections to 100 local listeners, 30 shared one. Another cluster's
+connection could therefore look like the revoked download. That is the likely cause, though the failure was not reproduced. The test, and the
+proxy that identifies an etcd member by its connection, now compare both addresses.

@@ -18,7 +18,7 @@ _RECONNECT_SECONDS = 2
 async def _read_through_proxy(trial, request_kind):
     testbed = trial.testbed
     addresses = [testbed.networks[server].address for server in testbed.servers]
-    proxy = PeerProxy(lambda peers: [addresses.index(host) for host, _ in peers])
+    proxy = PeerProxy(lambda endpoints: [addresses.index(host) for (host, _), _ in endpoints])
     stores = [testbed.open_etcd(server) for server in testbed.servers]
     async with AsyncExitStack() as stack:
         proxy_ports = {}

@@ -24,13 +24,13 @@ async def test_deposed_leader_never_returns_an_overwritten_value(tmp_path, etcd_
     peer_urls = {server.name: server.etcd_peer_url for server in cluster.servers[0].config.servers}
     processes, stores, values = [], [], {}
 
-    def find_source_indexes(addresses):
-        index_by_address = {
-            connection.laddr: index
+    def find_source_indexes(endpoints):
+        index_by_endpoints = {
+            (connection.laddr, connection.raddr): index
             for index, process in enumerate(processes)
             for connection in process.net_connections("tcp4")
         }
-        return list(map(index_by_address.get, addresses))
+        return list(map(index_by_endpoints.get, endpoints))
 
     proxy = PeerProxy(find_source_indexes)
     async with AsyncExitStack() as stack:

@@ -20,9 +20,9 @@ def start_download(api, path):
     return connection, response
 
 
-def is_open_on_server(connection):
-    address = connection.getsockname()
-    return any(c.raddr == address and c.status == "ESTABLISHED" for c in psutil.net_connections())
+def list_open_endpoints():
+    """Both addresses are needed, since connections to different servers can share a source port."""
+    return {(c.laddr, c.raddr) for c in psutil.net_connections() if c.status == "ESTABLISHED"}
 
 
 def test_only_the_downloads_of_revoked_credentials_end(tmp_path):
@@ -33,10 +33,12 @@ def test_only_the_downloads_of_revoked_credentials_end(tmp_path):
             start_download(revoked, "/v1/model"),
             start_download(administrator, "/v1/admin/versions/0/model"),
         ]
+        server_endpoints = {(c.getpeername(), c.getsockname()) for c, _ in downloads}
+        wait_until(lambda: server_endpoints <= list_open_endpoints())
         run_command(cluster.admin_kit, "member", "revoke", revoked.member_id)
         run_command(cluster.admin_kit, "credential", "revoke", "second")
         connection, response = start_download(other, "/v1/model")
-        wait_until(lambda: not any(is_open_on_server(pair[0]) for pair in downloads), timeout=15)
+        wait_until(lambda: server_endpoints.isdisjoint(list_open_endpoints()), timeout=15)
         with connection:
             assert len(response.read()) > 40_000_000
         for connection, response in downloads:

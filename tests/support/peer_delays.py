@@ -33,7 +33,9 @@ class PeerProxy:
 
         async def forward_connection(reader, writer):
             with closing(writer), suppress(OSError):
-                source_index = await self._sources.submit(writer.get_extra_info("peername"))
+                # Connections to different destinations can share a source address.
+                endpoints = writer.get_extra_info("peername"), writer.get_extra_info("sockname")
+                source_index = await self._sources.submit(endpoints)
                 link = source_index, destination_index
                 target_reader, target_writer = await asyncio.open_connection(*destination_address)
                 self._resources += [writer, target_writer]
