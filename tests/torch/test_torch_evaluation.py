@@ -146,6 +146,14 @@ def test_probabilities_of_a_torchscript_model_are_recognized(convert):
     assert actual.loss == pytest.approx(expected.loss, rel=1e-3)
 
 
+def test_tiny_probabilities_keep_the_order_of_their_logits():
+    batches = [(LOGITS[:, 0] + CLASSES % 2 - 20, CLASSES % 2)]
+    expected = adapter.evaluate_classifier(Identity(), batches)
+    actual = adapter.evaluate_classifier(nn.Sequential(Identity(), nn.Sigmoid()), batches)
+    assert actual.metrics == expected.metrics
+    assert actual.loss == pytest.approx(expected.loss, rel=1e-5)
+
+
 def test_saturated_probabilities_give_a_finite_loss():
     model = nn.Sequential(Identity(), nn.Sigmoid())
     evaluation = adapter.evaluate_classifier(model, [(torch.tensor([-200.0, 200.0]), [1, 0])])

@@ -314,6 +314,9 @@ NOISE_FUNCTIONS = {
     "attention": lambda x: nn.functional.scaled_dot_product_attention(x, x, x, dropout_p=0.5),
     "exponential": lambda x: x + torch.empty_like(x).exponential_(),
     "gaussian": lambda x: x + torch.randn_like(x),
+    "normal": lambda x: torch.normal(x, 1.0),
+    "normal-in-place": lambda x: x + torch.empty_like(x).normal_(),
+    "log-normal": lambda x: x * torch.empty_like(x).log_normal_(),
 }
 
 

@@ -88,7 +88,8 @@ class BatchReader:
         if self._kind == "softmax" and not has_one_column:
             return output.clamp(min=limits.tiny).log()
         if self._kind in ("sigmoid", "softmax"):
-            output = output.logit(limits.eps)
+            # Near 0, float32 resolves far smaller differences than near 1.
+            output = output.clamp(limits.tiny, 1 - limits.eps).logit()
         return torch.cat([torch.zeros_like(output), output], dim=1) if has_one_column else output
 
     def _run_batch(self, batch: Any) -> tuple[torch.Tensor, Any]:

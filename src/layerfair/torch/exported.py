@@ -35,7 +35,7 @@ def _is_sampling_operator(name: str) -> bool:
 
 
 def _is_training_operation(name: str, arguments: Mapping[str, Any], is_random: bool) -> bool:
-    if "norm" in name and arguments.get("running_mean") is None:
+    if "batch_norm" in name and arguments.get("running_mean") is None:
         return False  # Without running statistics, both modes use the batch's.
     if flags := [arguments[key] for key in _MODE_ARGUMENT_NAMES if key in arguments]:
         is_enabled = isinstance(flags[0], int | float) and bool(flags[0])
