@@ -361,6 +361,22 @@ def test_default_accuracy_keys_match_in_any_case():
     assert (evaluation.accuracy, evaluation.metrics) == (0.9, {"F1": 0.8})
 
 
+@pytest.mark.parametrize("name", ["AUC", "roc_auc", "val_auc", "eval_roc_auc", "AUROC"])
+def test_common_names_of_the_auc_give_the_primary_metric(name):
+    others = {f"score-{index}": 0.5 for index in range(14)}
+    result = (0.5, 10, {"accuracy": 0.99, name: 0.6, **others})
+    assert adapter.metrics.create_evaluation(result, None).metrics == {
+        "auc": 0.6,
+        name: 0.6,
+        **others,
+    }
+
+
+@pytest.mark.parametrize("metrics", [{"auc": 0.6, "val_auc": 0.7}, {"pr_auc": 0.2}])
+def test_other_scores_do_not_replace_the_auc(metrics):
+    assert adapter.metrics.create_evaluation((0.5, 10, metrics), None).metrics == metrics
+
+
 def test_bfloat16_reaches_the_clients_of_a_strategy_as_float32():
     arrays = [array.astype(ml_dtypes.bfloat16) for array in create_arrays()]
     run_message_strategy(clients := [QuadraticClient(8), QuadraticClient(8)], arrays)

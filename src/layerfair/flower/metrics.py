@@ -17,6 +17,11 @@ from layerfair.protocol.evaluation import (
 
 ACCURACY_KEYS = ("accuracy", "acc", "eval_acc", "eval_accuracy", "val_accuracy", "test_accuracy")
 LOSS_KEYS = ("loss", "eval_loss", "val_loss", "test_loss")
+_AUC_KEYS = tuple(
+    prefix + name
+    for prefix in ("", "eval_", "val_", "test_")
+    for name in ("auc", "roc_auc", "auroc")
+)
 
 # The loss, the sample count and the other metrics, as NumPyClient.evaluate returns them.
 EvaluateResult = tuple[Any, Any, dict[str, Any]]
@@ -33,6 +38,9 @@ def create_evaluation(result: EvaluateResult, accuracy_key: str | None) -> Evalu
             f"set accuracy_key (received {accuracy_key!r}) to the metric's name"
         )
     uses_local_tensors = bool(metrics.pop("uses_local_tensors", False))
+    # Without this name, the headline would be the accuracy, which hides a rare class.
+    if "auc" not in metrics and (auc := _pop_metric(dict(metrics), None, _AUC_KEYS)) is not None:
+        metrics = {"auc": auc, **metrics}
     scores = (
         (name, float(value))
         for name, value in metrics.items()
