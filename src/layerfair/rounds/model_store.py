@@ -70,6 +70,11 @@ class ModelStore:
     async def read(self, *ranges: Range | str) -> Snapshot:
         return (await self._read_with_state(ranges))[0]
 
+    async def read_active(self, *ranges: Range | str) -> Snapshot:
+        snapshot, state = await self._read_with_state(ranges)
+        state.record.check_active()
+        return snapshot
+
     async def read_state(self) -> ModelState:
         return (await self._read_with_state(()))[1]
 
@@ -136,6 +141,11 @@ class ModelStore:
 
 def open_model_store(store: MetadataStore, model_name: str) -> MetadataStore:
     return store if model_name == DEFAULT_MODEL else ModelStore(store, model_name)
+
+
+async def read_active_model(store: MetadataStore, *ranges: Range | str) -> Snapshot:
+    """Read `ranges`, or raise RequestError if the model is retired in the same snapshot."""
+    return await (store.read_active if isinstance(store, ModelStore) else store.read)(*ranges)
 
 
 def get_model_name(store: MetadataStore) -> str:

@@ -10,6 +10,7 @@ from layerfair.protocol.primary_metric import PRIMARY_METRIC_HEADER
 from layerfair.rounds import keys
 from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.members import Caller, confirm_member
+from layerfair.rounds.model_store import read_active_model
 from layerfair.rounds.records import (
     OpenRound,
     Published,
@@ -53,7 +54,8 @@ async def select_version(
 ) -> ModelSelection:
     """Select the latest version or, to resume its download, the last one that the member got."""
     served_key = keys.build_key(keys.SERVED_VERSIONS, caller.member_id or "")
-    snapshot = await metadata.read(
+    snapshot = await read_active_model(
+        metadata,
         keys.OPEN_ROUND,
         keys.MEMBER_SETTINGS,
         *keys.SETTINGS_KEYS,
