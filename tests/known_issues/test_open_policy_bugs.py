@@ -5,6 +5,7 @@ import pytest
 from support.aggregation import RoundRunner
 from support.known_issues import check_promise, mark_known_issue
 from support.late_member import create_aggregator_after_join, measure_late_member_progress
+from support.long_absence import measure_release_fall
 from support.member_rounds import run_round
 from support.tiny_scenario import simulate_tiny_scenario
 
@@ -78,3 +79,10 @@ def test_layer_with_nearly_opposite_updates_takes_their_common_direction():
 
     assert compute_step(0.05)[1] > 0
     check_promise(compute_step(0.003).any(), "the step is zero, but cosine 0.003 is feasible")
+
+
+@mark_known_issue("a group that leaves early gets the targets of a release that serves it poorly")
+@pytest.mark.slow
+def test_release_falls_by_at_most_four_points_despite_an_early_departure():
+    fall = measure_release_fall(9009)
+    check_promise(fall <= 0.04, f"the release's worst 10% fell by {100 * fall:.1f} points")

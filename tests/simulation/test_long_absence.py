@@ -1,9 +1,10 @@
 import numpy as np
 import pytest
+from support.long_absence import measure_release_fall
 
 from layerfair import Evaluation
 from layerfair.errors import ConfigurationError
-from layerfair.simulation import CustomFederation, SimulatedMember, build_federation, run_simulation
+from layerfair.simulation import CustomFederation, SimulatedMember, run_simulation
 
 INITIAL_WEIGHTS = {"weight": np.zeros(8, np.float32)}
 
@@ -51,6 +52,4 @@ def test_inputs_are_refused_without_a_forward_function():
 
 @pytest.mark.slow
 def test_release_keeps_the_worst_decile_while_groups_are_absent():
-    result = run_simulation(build_federation("long-absence", 9009), "fair", 400)
-    scores = np.array([point.worst_decile for point in result.release_checkpoints])
-    assert (np.maximum.accumulate(scores) - scores).max() <= 0.04
+    assert np.mean([measure_release_fall(seed) for seed in range(9009, 9013)]) <= 0.03

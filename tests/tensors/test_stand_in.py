@@ -58,16 +58,6 @@ def test_gradient_of_the_divergence_matches_finite_differences(output_kind, shap
     assert divergence > compute_divergence(targets, targets, output_kind)[0] == 0
 
 
-@pytest.mark.parametrize(
-    ("targets", "outputs", "expected_signs"),
-    [([2, -2], [3, -3], [0, 0]), ([2, -2], [1, -1], [-1, 1]), ([-1, -5], [-2, -6], [-1, 0])],
-    ids=["more_confident", "less_confident", "rare_class_is_forgotten"],
-)
-def test_only_growing_confidence_is_not_opposed(targets, outputs, expected_signs):
-    _, gradient = compute_divergence(np.array(outputs), np.array(targets), "logits")
-    assert np.sign(gradient).tolist() == expected_signs
-
-
 def test_update_reduces_the_error_on_the_inputs_of_the_absent_members():
     stand_in = compute_update(create_references())
     rows = np.random.default_rng(1).normal(1, 1, (1000, FEATURE_COUNT))

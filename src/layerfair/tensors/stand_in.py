@@ -117,8 +117,7 @@ def compute_divergence(
 ) -> tuple[float, NDArray[np.float32]]:
     """Return the mean divergence from `targets`, and its gradient with respect to `outputs`.
 
-    It is the KL divergence for logits, and half the squared error for values. A row whose
-    prediction has only become more confident adds nothing.
+    It is the KL divergence for logits, and half the squared error for values.
     """
     width = outputs.shape[-1] if outputs.ndim > 1 else 1
     student, teacher = (array.astype(np.float64).reshape(-1, width) for array in (outputs, targets))
@@ -127,7 +126,6 @@ def compute_divergence(
         total = (errors**2).sum() / 2
     else:
         student, teacher = _compute_log_softmax(student), _compute_log_softmax(teacher)
-        teacher = np.where(_find_improved_rows(student, teacher), student, teacher)
         errors = (np.exp(student) - np.exp(teacher))[:, :width]
         total = (np.exp(teacher) * (teacher - student)).sum()
     gradient = (errors / len(errors)).astype(np.float32).reshape(outputs.shape)
@@ -157,19 +155,6 @@ def _differentiate(
         divergence, gradient = compute_divergence(outputs, targets, output_kind)
         gradients = backward(gradient).items()
         return divergence, {name: np.asarray(values, np.float32) for name, values in gradients}
-
-
-def _find_improved_rows(
-    student: NDArray[np.float64], teacher: NDArray[np.float64]
-) -> NDArray[np.bool_]:
-    """Return a column that is True where the teacher's class has gained probability.
-
-    That class must be likelier than in the mean row. Otherwise a rare class's highest scores, which
-    can all be under 0.5, would be free to fall.
-    """
-    classes = teacher.argmax(axis=1, keepdims=True)
-    has_gained = (student > teacher) & (np.exp(teacher) >= np.exp(teacher).mean(axis=0))
-    return np.take_along_axis(has_gained, classes, axis=1)
 
 
 def _compute_log_softmax(logits: NDArray[np.float64]) -> NDArray[np.float64]:
