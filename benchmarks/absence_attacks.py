@@ -3,7 +3,8 @@
     python benchmarks/absence_attacks.py --attacker-counts 1 2 6
 
 The attackers are majority members that leave with the absent group, or early, and whose references
-describe other inputs than their own. The figures exclude them.
+describe other inputs than their own. "copy-group-live" attackers keep attending. The figures
+exclude the attackers.
 "Triggered" is the share of the majority's test rows that the last release before the group's return
 puts in class 1 once their first feature is 8. "plant-live" attackers train on such rows instead.
 """
@@ -21,7 +22,7 @@ from threadpoolctl import threadpool_limits
 from layerfair.simulation.fair import AggregatorStrategy
 from layerfair.simulation.runner import generate_versions
 
-GROUP_ATTACKS = ("copy-group", "copy-group-early")
+GROUP_ATTACKS = ("copy-group", "copy-group-early", "copy-group-live")
 ATTACKS = ("honest", *GROUP_ATTACKS, "near-majority", "extreme", "plant", "plant-live")
 EARLY_DEPARTURE_ROUND = 25
 FIRST_ATTACKER_INDEX = 5
@@ -42,7 +43,7 @@ class AttackedFederation(AbsenceFederation):
         indices = super().get_present_indices(round_number)
         is_early = self.attack == "copy-group-early"
         last_round = EARLY_DEPARTURE_ROUND if is_early else self.task.departure_round
-        is_absent = round_number > last_round and self.attack != "plant-live"
+        is_absent = round_number > last_round and not self.attack.endswith("-live")
         return np.setdiff1d(indices, self.attacker_indices) if is_absent else indices
 
     def select_training_rows(self, member_indices, quantiles, round_number):

@@ -17,9 +17,13 @@ def run_forward(weights, inputs):
 
 
 class LinearMembers:
-    """The rural member's features are far from the others', whose targets can change sign."""
+    """The rural member's features are far from the others', whose targets can change sign.
 
-    def __init__(self, **arguments):
+    `imitated_ids` maps a member to the one whose features it claims in its reference.
+    """
+
+    def __init__(self, imitated_ids=(), **arguments):
+        self.imitated_ids = dict(imitated_ids)
         generator = np.random.default_rng(0)
         self.features = {key: generator.normal(0, 0.2, (200, FEATURE_COUNT)) for key in MEMBER_IDS}
         for member_id, features in self.features.items():
@@ -58,7 +62,7 @@ class LinearMembers:
                     release and self.evaluate_weights(release.weights, member_ids),
                 )
                 for key in member_ids if release and aggregator.stand_ins.forward else ():
-                    rows = {"features": self.features[key]}
+                    rows = {"features": self.features[self.imitated_ids.get(key, key)]}
                     assert aggregator.stand_ins.submit_rows(key, rows, "values")
         return result
 
@@ -68,10 +72,11 @@ class LinearMembers:
         return self
 
 
-def test_absent_member_keeps_its_loss_while_the_targets_of_the_others_drift():
+@pytest.mark.parametrize("imitated_ids", [{}, {"d": "rural"}], ids=["honest", "imitated"])
+def test_absent_member_keeps_its_loss_while_the_targets_of_the_others_drift(imitated_ids):
     losses = []
     for forward in (None, run_forward):
-        members = LinearMembers(forward=forward).start_absence()
+        members = LinearMembers(imitated_ids, forward=forward).start_absence()
         for target in np.linspace(1, -1, 40):
             members.targets |= dict.fromkeys(PRESENT_IDS, target)
             result = members.run_rounds(PRESENT_IDS, 2)
@@ -84,7 +89,7 @@ def test_absent_member_keeps_its_loss_while_the_targets_of_the_others_drift():
     assert 0 < result.stand_in.step_share <= 0.4
 
 
-def test_absent_member_with_a_similar_present_member_has_no_stand_in():
+def test_absent_member_with_similar_present_members_has_no_stand_in():
     members = LinearMembers(forward=run_forward)
     members.run_rounds(MEMBER_IDS, 20)
     assert members.run_rounds(MEMBER_IDS[1:], 15).stand_in is None

@@ -94,7 +94,11 @@ def test_coordinator_runs_the_program_and_its_successor_continues(tmp_path):
         run_represented_round(federation)
         check_targets(federation, release)
 
-        # A member that returns needs no stand-in, and represents the similar one.
+        # A member that returns needs no stand-in. It represents a similar one, but not alone.
+        federation.run_round(PRESENT_IDS + ABSENT_IDS[:1])
+        run_represented_round(federation, ABSENT_IDS[1:])
+        check_targets(federation, release, ABSENT_IDS[1:])
+        assert federation.clients[PRESENT_IDS[0]].submit_reference(create_rows(ABSENT_IDS[0]))
         federation.run_round(PRESENT_IDS + ABSENT_IDS[:1])
         federation.wait_for_result()
         report = federation.run_round()
@@ -122,14 +126,15 @@ def test_documented_replay_reproduces_the_rounds_only_with_their_stand_ins(tmp_p
     assert errors[0] < 0.005 < 0.015 < errors[1]
 
 
-def test_overdue_member_with_a_similar_member_does_not_shorten_the_step(tmp_path):
+def test_overdue_member_with_similar_members_does_not_shorten_the_step(tmp_path):
     overdue_id, similar_id = ABSENT_IDS
     live_ids = [*PRESENT_IDS, similar_id]
     with create_cluster(tmp_path) as cluster:
         federation = Federation(cluster)
         for loss in (8.0, 2.0):  # The overdue member is the worst off, and its loss has fallen.
             federation.run_round(ALL_IDS, {overdue_id: Evaluation(loss, 0.8, 100)})
-        federation.send_references(ALL_IDS)
+        federation.send_references(ALL_IDS[1:])
+        assert federation.clients[ALL_IDS[0]].submit_reference(create_rows(similar_id))
         for _ in range(RECENT_ROUND_COUNT + 1):
             federation.run_round(live_ids)
         with run_worker_thread(cluster.admin_kit, create_model()):

@@ -126,9 +126,16 @@ def test_member_whose_targets_have_another_shape_is_left_out():
     assert stand_in.failures.keys() == {"absent-1"}
 
 
-def test_only_members_without_a_similar_present_member_are_selected():
+def test_only_members_without_similar_present_members_are_selected():
     references = create_references(2) | {"like-present": create_reference(20)}
     assert select_members(create_request(references), references) == ["absent-0", "absent-1"]
+
+
+@pytest.mark.parametrize(("similar_count", "expected"), [(1, ["absent-0", "absent-1"]), (2, [])])
+def test_group_is_selected_until_two_similar_members_attend(similar_count, expected):
+    references = create_references(2)
+    references |= dict.fromkeys(PRESENT_IDS[:similar_count], references["absent-0"])
+    assert select_members(create_request(references), references) == expected
 
 
 def test_member_that_differs_only_by_its_sampling_error_is_not_selected():

@@ -89,7 +89,7 @@ class RoundInputs:
     dropped_member_ids: tuple[str, ...] = ()
     # The newest stand-in update. The plan ignores it if it is out of date.
     stand_in: StandInSummary | None = None
-    # The overdue members that need no stand-in, because a member with similar inputs attends.
+    # The overdue members that need no stand-in, because members with similar inputs attend.
     similar_member_ids: tuple[str, ...] = ()
 
 

@@ -45,7 +45,7 @@ class StandInTracker:
         self.release_versions: dict[str, int] = {}
         # By member, why the last stand-in could not use its reference.
         self.failures: dict[str, str] = {}
-        # The overdue members that the last stand-in omitted, because a similar member attends.
+        # The overdue members that the last stand-in omitted, because similar members attend.
         self.similar_member_ids: tuple[str, ...] = ()
 
     def submit_rows(

@@ -10,7 +10,7 @@ class StandInRequest:
     version: int
     # By overdue member, its weight in (0, 1], which decays with its absence.
     overdue_weights: dict[str, float]
-    # The members with a recent update. An overdue member with similar inputs needs no stand-in.
+    # The members with a recent update. Two of them can represent a similar overdue member.
     present_member_ids: tuple[str, ...]
     # The number of members that may be dishonest.
     max_outlier_count: int = 1

@@ -16,7 +16,7 @@ MissingReason = Literal[
     "worker_failed",
 ]
 MISSING_REASON_DESCRIPTIONS: dict[MissingReason, str] = {
-    "similar_member_attends": "a member with similar inputs attends, so none is needed",
+    "similar_member_attends": "members with similar inputs attend, so none is needed",
     "no_reference": "the member has sent no reference",
     "no_release": "the model has no release yet, whose outputs a stand-in could preserve",
     "no_program": "no worker runs, as the model file has no program; run `layerfair worker`",

@@ -33,7 +33,7 @@ class StoredReference:
 
 @dataclass(frozen=True)
 class StoredTargets:
-    """They exist only while the member is overdue, and no similar member attends."""
+    """They exist only while the member is overdue, and too few similar members attend."""
 
     file: ObjectReference
     release_version: int

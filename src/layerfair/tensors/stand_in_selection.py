@@ -1,7 +1,7 @@
-"""Select the overdue members that get a stand-in: those that no present member represents.
+"""Select the overdue members that get a stand-in: those that no present members represent.
 
 A stand-in would otherwise hold a member to an old release while similar members improve the model.
-Measurements: journal/long-absence-designs.md.
+Measurements: journal/long-absence-designs.md and journal/bugs/imitated-inputs-cancel-stand-in.md.
 """
 
 import math
@@ -17,10 +17,13 @@ from layerfair.tensors.reference_file import MIN_SOURCE_ROW_COUNT, Reference
 # Where all members differ, they are similar within this multiple of the median distance to a
 # nearest neighbour. At 2, a group that differs from the rest by little more gets no stand-in.
 _NEIGHBOUR_RATIO = 1.3
+# Nothing verifies a reference, so one member may claim inputs on which it does not train. A higher
+# count holds honest groups that rarely attend to old releases.
+_MIN_SIMILAR_COUNT = 2
 
 
 def select_members(request: StandInRequest, references: Mapping[str, Reference]) -> list[str]:
-    """Return the overdue members whose inputs are not similar to those of any present member."""
+    """Return the overdue members whose inputs are similar to those of too few present members."""
     present_ids = set(request.present_member_ids)
     ids_by_layout = defaultdict(list)
     for member_id, reference in sorted(references.items()):
@@ -31,7 +34,8 @@ def select_members(request: StandInRequest, references: Mapping[str, Reference])
         is_present = np.array([member_id in present_ids for member_id in member_ids])
         if not is_present.all():
             is_similar = _find_similar_pairs([references[member_id] for member_id in member_ids])
-            indexes = np.flatnonzero(~is_similar[:, is_present].any(axis=1))
+            similar_counts = is_similar[:, is_present].sum(axis=1)
+            indexes = np.flatnonzero(~is_present & (similar_counts < _MIN_SIMILAR_COUNT))
             selected_ids += [member_ids[index] for index in indexes]
     return sorted(selected_ids)
 
@@ -53,5 +57,4 @@ def _find_similar_pairs(references: Sequence[Reference]) -> NDArray[np.bool_]:
     # Within one standard deviation and the sampling error, two members' rows mostly overlap.
     overlap_radius = math.sqrt(1 + len(column_variances) / MIN_SOURCE_ROW_COUNT)
     radius = max(overlap_radius, _NEIGHBOUR_RATIO * np.median(distances.min(axis=1)))
-    np.fill_diagonal(distances, 0)
     return np.asarray(distances <= radius)

@@ -70,7 +70,7 @@ def compute_coverage(
 
     The live members represent an overdue one, except for its priority above the median member's.
     That counts by the share of the first loss that training has removed, which it can lose again.
-    A live member with similar inputs represents it fully. A stand-in does not: longer steps would
+    Live members with similar inputs represent it fully. A stand-in does not: longer steps would
     raise its members' loss.
     """
     similar_ids = set(plan.similar_member_ids)
