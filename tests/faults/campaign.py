@@ -20,6 +20,7 @@ from pathlib import Path
 import pytest
 from faults import namespaces
 from faults.diagnosis import print_diagnosis, print_diagnosis_on_error
+from faults.model_checks import check_models, list_stalls, load_histories
 from faults.named_models import train_named_models
 from faults.scenarios import PROGRESS_TIMEOUT_SECONDS, Trial, list_scenarios
 from faults.summary import RESULT_FILE_NAME, format_summary
@@ -41,6 +42,9 @@ def parse_arguments():
     parser.add_argument("--kinds", nargs="+", help="default: all that this machine supports")
     parser.add_argument("--parameters", type=int, default=20_000, help="the size of the model")
     parser.add_argument("--models", type=int, nargs="+", default=[], help="sizes of further models")
+    parser.add_argument(
+        "--torch-models", type=int, nargs="+", default=[], help="the same, with PyTorch members"
+    )
     parser.add_argument("--seconds", type=float, help="start no fault after this time")
     parser.add_argument("--hold-seconds", type=float, default=30, help="for each topology")
     parser.add_argument("--sketched", action="store_true", help="as with hundreds of members")
@@ -138,7 +142,9 @@ def run_campaign(arguments):
 
             create_workload = partial(StandInWorkload, testbed.cluster.admin_kit)
         with (
-            train_named_models(testbed, arguments.models, arguments.seed) as models,
+            train_named_models(
+                testbed, arguments.models, arguments.torch_models, arguments.seed
+            ) as models,
             create_workload(
                 kits, training_count, directory / "history", arguments.seed
             ) as workload,
@@ -156,14 +162,11 @@ def run_campaign(arguments):
     for version, digest in testbed.exported_digests:
         if version in history.final_reports and history.final_reports[version]["digest"] != digest:
             failures.append(f"the export of version {version} has the SHA-256 {digest}")
-    failures += models.list_failures()
+    if models.workloads:
+        failures += check_models(load_histories(directory))
     checked = check_history(history)
     assert_compact_rounds(checked)
-    failures += [
-        f"fault {index} ({gap.fault.kind}): {gap.stall_seconds:.1f} s without progress"
-        for index, gap in enumerate(checked.fault_gaps)
-        if gap.stall_seconds > MAX_WAIT_SECONDS
-    ]
+    failures += list_stalls(checked.fault_gaps)
     for gap, trial in zip(checked.fault_gaps, trials, strict=False):
         if trial.stalls or gap.stall_seconds > MAX_WAIT_SECONDS:
             print_diagnosis(testbed, gap.fault.start, gap.fault.end)

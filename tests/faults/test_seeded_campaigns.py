@@ -47,7 +47,6 @@ def test_promises_hold_and_stand_ins_resume_with_an_absent_member(tmp_path):
 
 
 def test_promises_hold_for_each_of_several_models(tmp_path):
-    pytest.importorskip("torch")
     run_campaign(tmp_path, 5, 13, ["paused_coordinator"], "--models", 2_000, 200_000)
 
 

@@ -1,6 +1,7 @@
 """P5: every reported value is that member's first evaluation of that version's digest."""
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -63,8 +64,15 @@ def get_reported_values(entry: Document) -> Document:
 
 def has_values(evaluation: Document, values: Document) -> bool:
     """Return whether `evaluation` has `values`, in which the field `metric:NAME` is one score."""
-    scores = {f"metric:{name}": v for name, v in (evaluation.get("metrics") or {}).items()}
-    fields = evaluation | scores
+    metrics = evaluation.get("metrics") or {}
+    # A round's `evaluations` have the balanced accuracy of a confusion matrix among their metrics.
+    reported = (values.get("metrics") or {}).get("balanced_accuracy")
+    recalls = [
+        r[i] / sum(r) for i, r in enumerate(evaluation.get("confusion_matrix", ())) if any(r)
+    ]
+    if recalls and reported is not None and math.isclose(reported, statistics.fmean(recalls)):
+        evaluation = evaluation | {"metrics": {"balanced_accuracy": reported} | metrics}
+    fields = evaluation | {f"metric:{name}": score for name, score in metrics.items()}
     return all(fields.get(field) == value for field, value in values.items())
 
 

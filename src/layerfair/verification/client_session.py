@@ -39,15 +39,7 @@ class ClientSession:
             nonlocal received
             timeout = _TIMEOUT_SECONDS if after_version is None else _LONG_POLL_SECONDS
             model = self._client.fetch_model(after_version, timeout)
-            weights = dict(model.published_weights)
-            received = ReceivedModel(
-                model.version,
-                model.digest,
-                weights,
-                model.frozen_names,
-                model.quantized_names,
-                model,
-            )
+            received = convert_model(model)
             return {"version": model.version, "digest": model.digest}
 
         self._record("model", {"after_version": after_version}, call)
@@ -153,16 +145,24 @@ class ClientSession:
             response = call()
             status = 404 if response is None else success_status
         except LayerfairError as error:
-            response = {"detail": str(error)}
-            if isinstance(error, ApiError):
-                status, code = error.status, error.code
-            elif isinstance(error, InvalidUpdateError):
-                status, code = 422, "invalid_update"
-            else:
-                status, code = UNKNOWN_OUTCOME, type(error).__name__
+            response, (status, code) = {"detail": str(error)}, classify_error(error)
         end = self._writer.get_time()
         event = Event(kind, self.member_id, None, start, end, request, status, code, response or {})
         return self._writer.write_event(event)
+
+
+def classify_error(error: LayerfairError) -> tuple[int, str]:
+    """Return the `status` and the `code` of the event of a call that raised `error`."""
+    if isinstance(error, ApiError):
+        return error.status, error.code
+    if isinstance(error, InvalidUpdateError):
+        return 422, "invalid_update"
+    return UNKNOWN_OUTCOME, type(error).__name__
+
+
+def convert_model(model: Model) -> ReceivedModel:
+    weights, names = dict(model.published_weights), (model.frozen_names, model.quantized_names)
+    return ReceivedModel(model.version, model.digest, weights, *names, model)
 
 
 def _convert_arguments(model: ReceivedModel, evaluation: Document) -> tuple[Model, Evaluation]:

@@ -1,5 +1,6 @@
-"""The record of a run: `history.jsonl`, and the received tensors in `models/` and `steps/`."""
+"""The record of a run: `history.jsonl`, and the tensors in `models/`, `steps/` and `updates/`."""
 
+import hashlib
 import json
 import threading
 import time
@@ -138,6 +139,10 @@ class History:
         """Return the direction in the step file of `version`, or None if no member received it."""
         return _load_tensors(_get_step_path(self.directory, version))
 
+    def read_update(self, digest: str) -> bytes:
+        """Return the file for which `HistoryWriter.write_update` returned `digest`."""
+        return _get_update_path(self.directory, digest).read_bytes()
+
     def load_stand_in(self, base_version: int) -> Weights | None:
         """Return the decoded stand-in update on `base_version`, or None if no worker sent one."""
         return _load_tensors(_get_stand_in_path(self.directory, base_version))
@@ -149,7 +154,7 @@ class HistoryWriter:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         try:
-            for name in ("models", "steps"):
+            for name in ("models", "steps", "updates"):
                 (directory / name).mkdir(parents=True, exist_ok=True)
             self._file = (directory / _EVENTS_FILE_NAME).open("x", buffering=1, encoding="utf-8")
         except OSError as error:
@@ -178,6 +183,13 @@ class HistoryWriter:
 
     def write_direction(self, version: int, direction: Weights) -> None:
         self._write_tensors(_get_step_path(self.directory, version), direction, {})
+
+    def write_update(self, content: bytes) -> str:
+        """Store an update file that no seed reproduces, and return its SHA-256 digest."""
+        digest = hashlib.sha256(content).hexdigest()
+        with self._lock:
+            _get_update_path(self.directory, digest).write_bytes(content)
+        return digest
 
     def write_stand_in(self, base_version: int, delta: Weights) -> None:
         """A worker computes another one only if the servers have not stored the earlier one."""
@@ -223,6 +235,10 @@ def _load_tensors(path: Path) -> Weights | None:
 
 def _get_stand_in_path(directory: Path, base_version: int) -> Path:
     return directory / "steps" / f"stand-in-{base_version}.safetensors"
+
+
+def _get_update_path(directory: Path, digest: str) -> Path:
+    return directory / "updates" / f"{digest}.safetensors"
 
 
 def _get_step_path(directory: Path, version: int) -> Path:

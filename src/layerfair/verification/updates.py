@@ -5,7 +5,7 @@ from dataclasses import dataclass, fields
 from functools import cached_property
 
 from layerfair.tensors import Weights
-from layerfair.verification.content import Update
+from layerfair.verification.content import Update, decode_delta
 from layerfair.verification.history import Document, Event, History, ReceivedModel
 
 UpdateKey = tuple[str, str]
@@ -18,6 +18,7 @@ class UpdateTrace:
     member_id: str
     update_id: str
     events: list[Event]
+    history: History
 
     @cached_property
     def uploads(self) -> list[Event]:
@@ -38,10 +39,12 @@ class UpdateTrace:
         return self.receipts[-1].response if self.receipts else None
 
     def has_original_content(self, upload: Event) -> bool:
-        names = ("base_version", "seed", "evaluation")
-        return all(upload.request[name] == self.content[name] for name in names)
+        names = ("base_version", "seed", "file_digest", "evaluation")
+        return all(upload.request.get(name) == self.content.get(name) for name in names)
 
     def create_decoded_delta(self, base: ReceivedModel) -> Weights:
+        if digest := self.content.get("file_digest"):
+            return decode_delta(self.history.read_update(digest), base.weights)
         values: Document = self.content | {"base": base}
         return Update(*(values[field.name] for field in fields(Update))).create_decoded_delta()
 
@@ -54,7 +57,7 @@ def build_update_traces(history: History) -> dict[UpdateKey, UpdateTrace]:
     events = history.select_events("update") + history.select_events("receipt")
     for event in sorted(events, key=lambda event: event.end):
         events_by_key[event.member_id, event.request["update_id"]].append(event)
-    return {key: UpdateTrace(*key, events) for key, events in events_by_key.items()}
+    return {key: UpdateTrace(*key, events, history) for key, events in events_by_key.items()}
 
 
 def get_entry_key(entry: Document) -> UpdateKey:
