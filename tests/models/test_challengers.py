@@ -10,8 +10,9 @@ from support.members import EVALUATION, PerturbedModel
 from support.models import add_model, connect_to_model, create_weights
 
 from layerfair import Client, Evaluation
-from layerfair.client import compare_challenger, fetch_attachments
+from layerfair.client import compare_challenger, export_release, fetch_attachments
 from layerfair.client.member import iterate_versions
+from layerfair.protocol.attachments import CARD_NAME
 from layerfair.rounds.comparisons import StoredComparison, summarize_comparisons
 from layerfair.rounds.records import StoredEvaluation
 
@@ -91,6 +92,26 @@ def test_challenger_with_other_tensors_is_compared_and_promoted(cluster):
         for weights in (client.fetch_release().weights, client.fetch_model().weights):
             assert weights.keys() == create_weights().keys()
             assert all(np.array_equal(weights[name], trained.weights[name]) for name in weights)
+
+
+def test_model_card_and_audit_log_name_a_promotion_and_its_scores(cluster, tmp_path):
+    admin, kit = cluster.admin_kit, cluster.member_kits["member-001"]
+    add_model(cluster, "wide", "--challenges", "default")
+    run_command(admin, "model", "release", 0, "--model", "wide")
+    accuracies = {"wide": 0.8125, "default": 0.5625}
+    assert compare_challenger(kit, "wide", lambda name, _: Evaluation(0.5, accuracies[name], 100))
+    comparison = read_json(admin, "models", "compare", "wide")
+    run_command(admin, "models", "promote", "wide")
+
+    entry = read_json(admin, "audit")[-1]
+    assert entry["details"]["promotion"] == {"challenger_name": "wide", "comparison": comparison}
+    cards = []
+    for exporter in (admin, kit):
+        export_release(exporter, directory := tmp_path / f"export-{exporter.name}")
+        cards.append((directory / CARD_NAME).read_text())
+        assert "promoted release 1 of model wide, after 1 of 3 members" in cards[-1]
+    assert "accuracy 0.8125 against 0.5625 for the worst 10%" in cards[0]
+    assert "0.8125" not in cards[1]  # Other members must not learn one member's score.
 
 
 class VersionScores(PerturbedModel):

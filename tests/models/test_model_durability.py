@@ -3,6 +3,7 @@
 import json
 from contextlib import ExitStack
 
+import numpy as np
 import pytest
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
@@ -15,6 +16,9 @@ from support.raw_api import RawApi, read_response
 
 from layerfair import Client
 from layerfair.archive.index import ArchiveIndex, get_index_directory
+from layerfair.backup.manifest import open_backup
+from layerfair.rounds.stand_ins import get_references
+from layerfair.tensors.reference_file import build_reference, encode_reference, name_rows
 
 
 def train_model(cluster, model_name, member_id="member-001"):
@@ -89,6 +93,55 @@ def test_restore_continues_every_model_above_all_versions_that_members_hold(tmp_
             assert train_model(source, "later").version > lost.version + 1
 
 
+@pytest.mark.parametrize("is_sealed", [False, True], ids=["recorded_in_kit", "sealed_servers"])
+def test_restore_repeats_later_removals_and_retirements(tmp_path, is_sealed):
+    with start_cluster(tmp_path / "source", round_seconds=0.1) as source:
+        admin = source.admin_kit
+        for name in ("narrowed", "ended"):
+            add_model(source, name, "--set", "release_approval=manual")
+            saved = train_model(source, name)
+            run_command(admin, "model", "release", saved.version, "--model", name)
+            run_command(admin, "cluster", "pause", "--model", name)
+            for member in connect_to_model(source, name)[:2]:
+                assert member.put_update("pending", member.fetch_model()).status == 200
+        run_command(admin, "backup", "create", tmp_path / "backup")
+        run_command(admin, "model", "release", 0, "--model", "ended")
+        if is_sealed:  # The HTTP API records nothing in the kit.
+            body = json.dumps({"member_ids": ["member-001"]}).encode()
+            api = RawApi(admin)
+            assert api.request("PUT", "/v1/admin/models/narrowed/members", body).status == 204
+            assert api.request("POST", "/v1/admin/models/ended/retire").status == 204
+        else:
+            run_command(admin, "models", "retire", "ended")
+            run_command(admin, "models", "members", "narrowed", "--member", "member-001")
+            source.servers[0].kill()
+        options = ["--seal-running"] if is_sealed else []
+        restored = restore_cluster(source, tmp_path / "backup", tmp_path / "restored", *options)
+        if is_sealed:
+            source.servers[0].kill()
+        with restored:
+            kept, removed, _ = connect_to_model(source, "narrowed")
+            assert removed.request("GET", "/v1/model").problem == (403, "forbidden")
+            assert removed.get_receipt("pending")["state"] == "rejected"
+            kept.put_evaluation(model := kept.fetch_model())
+            run_command(restored.admin_kit, "cluster", "resume", "--model", "narrowed")
+            kept.put_evaluation(kept.fetch_model(model.version))
+            kept.wait_for_report(model.version + 1)
+            report = read_json(restored.admin_kit, "report", "--model", "narrowed")
+            assert [update["member_id"] for update in report["updates"]] == ["member-001"]
+
+            member = connect_to_model(source, "ended")[0]
+            assert member.request("GET", "/v1/model").problem == (410, "model_retired")
+            assert member.get_receipt("pending")["state"] == "rejected"
+            assert member.wait_for_report(saved.version)["digest"] == saved.digest
+            assert member.get_json("/v1/reports/latest")["digest"] == saved.digest
+            assert not member.get_json("/v1/status")["is_accepting_updates"]
+            release = member.get_json("/v1/releases/latest")
+            assert (release["digest"], release["number"] > 2) == (saved.digest, True)
+            run_command(restored.admin_kit, "models", "add", "successor", "--from", "ended")
+            run_command(restored.admin_kit, "backup", "create", tmp_path / "second-backup")
+
+
 def test_move_carries_every_model_and_its_pending_updates(tmp_path):
     with ExitStack() as stack:
         source = stack.enter_context(start_cluster(tmp_path / "source", round_seconds=0.1))
@@ -155,3 +208,36 @@ def test_copy_omits_the_update_of_a_member_that_is_revoked_meanwhile(
         assert response.status == 503, response.body
         assert "a member was revoked" in response.json["detail"]
         assert administrator.request(*request).json["copied_update_count"] == 1
+
+
+def test_reference_of_a_member_that_is_removed_during_its_upload_is_not_stored(
+    tmp_path, monkeypatch
+):
+    injector = Injector(tmp_path, monkeypatch)
+    rows = np.random.default_rng(0).standard_normal((200, 24), np.float32)
+    content = encode_reference(build_reference(name_rows(rows), "logits"))
+    with start_cluster(tmp_path) as cluster:
+        add_model(cluster, "second")
+        kept, removed, _ = connect_to_model(cluster, "second")
+        assert kept.request("PUT", "/v1/reference", content).status == 204
+        injector.arm("before_declare_reference", "delay")
+        with removed.start_request("PUT", "/v1/reference", content) as connection:
+            injector.wait_for_fault(cluster, "before_declare_reference", "delay")
+            run_command(cluster.admin_kit, "models", "members", "second", "--member", "member-001")
+            injector.resume()
+            read_response(connection)
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    snapshot = open_backup(tmp_path / "backup").manifest.build_model_snapshots()["second"]
+    assert list(get_references(snapshot)) == ["member-001"]
+
+
+def test_model_is_reloaded_after_a_failure_of_its_background_tasks(tmp_path, monkeypatch):
+    injector = Injector(tmp_path, monkeypatch)
+    with start_cluster(tmp_path, round_seconds=0.1) as cluster:
+        injector.arm("before_supervise_workers", "fail")
+        add_model(cluster, "second")
+        server = injector.wait_for_fault(cluster, "before_supervise_workers", "fail")
+        assert connect_to_model(cluster, "second")[0].complete_round().version == 1
+        log = server.log_path.read_text()
+        assert "reloading model 'second', whose tasks failed" in log
+        assert "injected failure at before_supervise_workers" in log

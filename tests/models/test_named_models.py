@@ -208,6 +208,37 @@ def test_retirement_is_refused_while_the_release_has_uncommitted_updates(cluster
     assert member.request("GET", "/v1/release").body == committed.content
 
 
+def test_retired_model_serves_no_weights_with_rejected_updates_to_members(cluster):
+    add_model(cluster, "superseded", "--set", "evaluation_timeout=3600")
+    member, options = connect_to_model(cluster, "superseded")[0], ("--model", "superseded")
+    committed = member.complete_round()
+    member.wait_for_report(1)
+    run_command(cluster.admin_kit, "model", "release", 1, *options)
+    assert member.put_update("uncommitted", committed).status == 200
+    member.fetch_model(1)
+    for version in (2, 1):
+        run_command(cluster.admin_kit, "model", "release", version, *options)
+    assert member.request("GET", "/v1/releases/2/model").status == 200
+    run_command(cluster.admin_kit, "models", "retire", "superseded")
+    releases = member.get_json("/v1/retained-releases")["releases"]
+    assert [(release["number"], release["version"]) for release in releases] == [(1, 1), (3, 1)]
+    assert member.request("GET", "/v1/releases/2/model").problem == (404, "not_found")
+
+
+def test_retired_model_has_no_open_candidate(cluster):
+    add_model(
+        cluster, "proposed", "--set", "evaluation_timeout=3600", "--set", "release_interval=1"
+    )
+    member = connect_to_model(cluster, "proposed")[0]
+    assert member.put_update("uncommitted", member.fetch_model()).status == 200
+    member.fetch_model(0)
+    candidate = wait_until(lambda: member.get_json("/v1/status")["releases"]["open_candidate"])
+    assert candidate["version"] == 1
+    run_command(cluster.admin_kit, "models", "retire", "proposed")
+    assert member.request("GET", f"/v1/candidates/{candidate['number']}/model").status == 410
+    wait_until(lambda: member.get_json("/v1/status")["releases"]["open_candidate"] is None)
+
+
 def test_replacing_a_named_model_restarts_no_worker(cluster, tmp_path):
     add_model(cluster, "replaced")
     for server_index in range(3):

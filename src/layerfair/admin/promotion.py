@@ -34,10 +34,14 @@ def find_objection(comparison: dict[str, Any]) -> str | None:
 def promote_release(
     challenger: AdminSession,
     champion: AdminSession,
-    release_number: int,
+    promotion: dict[str, Any],
     on_wait: Callable[[str], None],
 ) -> dict[str, Any]:
-    """Return the champion's new release. A second call repeats the replacement."""
+    """Return the champion's new release. A second call repeats the replacement.
+
+    `promotion` has `challenger_name` and its `comparison`, for the audit log and the model card.
+    """
+    release_number = promotion["comparison"]["challenger_release"]
     release = challenger.get("/v1/status")["releases"]["current"]
     if release["number"] != release_number:
         raise ConfigurationError(
@@ -57,7 +61,8 @@ def promote_release(
         _copy_attachments(challenger, champion, release["version"])
         version = upload_model(champion, path, {"buffers": [], "frozen": []})["new_version"]
     wait_for_version(champion, version, on_wait)
-    return dict(champion.apply("POST", "/v1/admin/releases", {"version": version}))
+    body = {"version": version, "promotion": promotion}
+    return dict(champion.apply("POST", "/v1/admin/releases", body))
 
 
 def _copy_attachments(challenger: AdminSession, champion: AdminSession, version: int) -> None:

@@ -7,12 +7,14 @@ from dataclasses import replace
 
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.admin.restored_models import repeat_model_changes
 from layerfair.admin_actions.audit import Change, Origin, add_audit_entry
 from layerfair.admin_actions.erasure import plan_erasure
 from layerfair.backup.access_list import AccessList, get_access_list
 from layerfair.backup.manifest import (
     OBJECTS_NAME,
     Backup,
+    build_snapshot,
     complete_backup,
     compute_file_digest,
     get_object_name,
@@ -22,7 +24,7 @@ from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
 from layerfair.backup.version_scores import collect_version_scores
 from layerfair.cluster.provisioning import Deployment, link_file
 from layerfair.config import RoundSettings
-from layerfair.metadata import Entry, Range, Snapshot, Transaction
+from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
 from layerfair.rounds.models import SHARED_PREFIXES, list_model_names, scope_key
@@ -82,19 +84,15 @@ def _apply_access_list(
 def _repeat_erasures(values: dict[str, bytes], access_list: AccessList) -> dict[str, bytes]:
     """Erase the members that were erased after the backup, and revoke other unlisted ones."""
     listed_ids = {member.member_id for member in access_list.members}
-    for member in list_records(_build_snapshot(values), keys.MEMBERS, Member):
+    for member in list_records(build_snapshot(values), keys.MEMBERS, Member):
         if member.credential_hash in access_list.erased_hashes:
-            transaction = plan_erasure(_build_snapshot(values), member).transaction
+            transaction = plan_erasure(build_snapshot(values), member).transaction
             kept = {key: value for key, value in values.items() if key not in transaction.deletes}
             values = {**kept, **transaction.puts}
         elif member.member_id not in listed_ids and member.revoked_at is None:
             revoked = encode_json(replace(member, revoked_at=time.time()))
             values = values | {keys.build_key(keys.MEMBERS, member.member_id): revoked}
     return values
-
-
-def _build_snapshot(values: Mapping[str, bytes]) -> Snapshot:
-    return Snapshot(0, {Range("", is_prefix=True): [Entry(*item, 0) for item in values.items()]})
 
 
 def _renumber_backup(backup: Backup, snapshot: Snapshot, first_version: int) -> Renumbering:
@@ -145,8 +143,9 @@ def write_renumbered_backup(
     renumbering = _renumber_models(backup, first_version, access_list)
     details = {"version": manifest.published_version, "new_version": first_version}
     change, origin = Change(Transaction(), details), Origin(uuid.uuid4().hex, None)
+    values = repeat_model_changes(renumbering.values, access_list.models)
     values = {
-        **_repeat_erasures(renumbering.values, access_list),
+        **_repeat_erasures(values, access_list),
         **add_audit_entry(snapshot, "backup.restore", change, origin).puts,
         **added_values,
     }

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field, replace
 from layerfair._support.serialization import decode_json
 from layerfair.admin.access import ACCESS_LIST_FILE_NAME
 from layerfair.admin.kit_record import read_record
-from layerfair.backup.access_list import AccessList
+from layerfair.backup.access_list import AccessList, ModelAccess
 from layerfair.backup.seal_order import SealResult
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.credentials import INITIAL_CREDENTIAL_NAME
@@ -51,6 +51,14 @@ def _choose_kit_credential_name(access_list: AccessList, kit: Kit, is_final: boo
     return f"restore-{hash_credential(generate_credential())[:8]}"
 
 
+def _merge_models(lists: Collection[AccessList]) -> tuple[ModelAccess, ...]:
+    """Take each model from the latest list that has it. Any list's retirement is final."""
+    models = [model for item in sorted(lists, key=lambda item: item.order) for model in item.models]
+    retired_names = {model.name for model in models if model.is_retired}
+    latest = {model.name: model for model in models}
+    return tuple(replace(item, is_retired=name in retired_names) for name, item in latest.items())
+
+
 def choose_access(
     kit: Kit, backup_list: AccessList, seal_results: Collection[SealResult]
 ) -> RestoredAccess:
@@ -68,6 +76,7 @@ def choose_access(
         format_version=1,
         credentials=latest.credentials or backup_list.credentials,
         erased_hashes=frozenset().union(*(access_list.erased_hashes for access_list in lists)),
+        models=_merge_models(lists),
     )
     remaining = latest.revoke_hashes(
         record.revoked_hashes.union(

@@ -9,7 +9,7 @@ from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
 from layerfair.admin_actions.enrollment import REMOVAL_RANGES, remove_from_rounds
 from layerfair.errors import RequestError, UnavailableError
-from layerfair.metadata import Snapshot, Transaction
+from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
 from layerfair.rounds.aborts import has_uncommitted_updates
@@ -33,7 +33,7 @@ from layerfair.rounds.records import (
     get_revisions,
     list_records,
 )
-from layerfair.rounds.releases.records import get_releases
+from layerfair.rounds.releases.records import Release, get_releases, list_retained_releases
 from layerfair.storage.catalog import Intent
 
 MAX_ACTIVE_MODEL_COUNT = 16
@@ -42,6 +42,7 @@ MAX_MODEL_NAME_COUNT = 100
 # A removal takes up to five of a transaction's 16,384 operations.
 _MAX_REMOVED_MEMBER_COUNT = 3000
 _MEMBER_RANGE = keys.build_range(keys.MEMBERS)
+_RETIREMENT_KEYS = (keys.OPEN_ROUND, keys.PUBLISHED, keys.COMMITTED, keys.RELEASES)
 ADDITION_RANGES = (MODEL_RANGE, _MEMBER_RANGE)
 
 
@@ -122,47 +123,51 @@ def _get_named_record(snapshot: Snapshot, model_name: str, refusal: str) -> Mode
     return get_model_record(snapshot, model_name)
 
 
-def set_eligible_members(model_name: str, member_ids: Sequence[str] | None) -> Action:
+def plan_member_change(
+    snapshot: Snapshot, record: ModelRecord, member_ids: Sequence[str] | None
+) -> Change:
     """A member that stops being eligible is treated in this model as if it were revoked."""
-    record_key = get_record_key(model_name)
+    record_key, all_ids = get_record_key(record.name), _list_member_ids(snapshot)
+    changed = replace(record, member_ids=sort_member_ids(member_ids))
+    before, after = (
+        all_ids if item.member_ids is None else set(item.member_ids) for item in (record, changed)
+    )
+    transaction = Transaction(
+        get_revisions(snapshot, record_key), {record_key: encode_json(changed)}
+    )
+    if removed_ids := sorted(before - after):
+        model = select_model(snapshot, record.name)
+        # Rewriting the open round fails the admissions that are in progress.
+        puts = {keys.OPEN_ROUND: encode_json(get_record(model, keys.OPEN_ROUND, OpenRound))}
+        removal = remove_from_rounds(model, removed_ids).merge(Transaction(puts=puts))
+        transaction = transaction.merge(removal)
+    details = {
+        "model": record.name,
+        "includes_all_members": member_ids is None,
+        "added_member_ids": sorted(after - before),
+        "removed_member_ids": removed_ids,
+    }
+    return Change(scope_transaction(record.name, transaction), details)
 
+
+def set_eligible_members(model_name: str, member_ids: Sequence[str] | None) -> Action:
     def plan_change(snapshot: Snapshot) -> Change | None:
         refusal = "all members are eligible for the default model"
         record = _get_named_record(snapshot, model_name, refusal)
         record.check_active()
         _check_member_ids(snapshot, member_ids)
-        changed = replace(record, member_ids=sort_member_ids(member_ids))
-        if changed == record:
+        if record.member_ids == sort_member_ids(member_ids):
             return None
-        all_ids = _list_member_ids(snapshot)
-        before, after = (
-            all_ids if item.member_ids is None else set(item.member_ids)
-            for item in (record, changed)
-        )
-        if len(removed_ids := sorted(before - after)) > _MAX_REMOVED_MEMBER_COUNT:
+        change = plan_member_change(snapshot, record, member_ids)
+        if (count := len(change.details["removed_member_ids"])) > _MAX_REMOVED_MEMBER_COUNT:
             raise RequestError(
                 "invalid_request",
-                f"this would remove {len(removed_ids)} members; the limit for one request is "
+                f"this would remove {count} members; the limit for one request is "
                 f"{_MAX_REMOVED_MEMBER_COUNT}",
             )
-        transaction = Transaction(
-            get_revisions(snapshot, record_key), {record_key: encode_json(changed)}
-        )
-        if removed_ids:
-            model = select_model(snapshot, model_name)
-            # Rewriting the open round fails the admissions that are in progress.
-            puts = {keys.OPEN_ROUND: encode_json(get_record(model, keys.OPEN_ROUND, OpenRound))}
-            removal = remove_from_rounds(model, removed_ids).merge(Transaction(puts=puts))
-            transaction = transaction.merge(removal)
-        details = {
-            "model": model_name,
-            "includes_all_members": member_ids is None,
-            "added_member_ids": sorted(after - before),
-            "removed_member_ids": removed_ids,
-        }
-        return Change(scope_transaction(model_name, transaction), details)
+        return change
 
-    ranges = scope_ranges(model_name, (record_key, _MEMBER_RANGE, *REMOVAL_RANGES))
+    ranges = scope_ranges(model_name, (get_record_key(model_name), _MEMBER_RANGE, *REMOVAL_RANGES))
     return Action("model.members", [model_name, member_ids], ranges, plan_change)
 
 
@@ -170,65 +175,81 @@ def sort_member_ids(member_ids: Sequence[str] | None) -> tuple[str, ...] | None:
     return None if member_ids is None else tuple(sorted(set(member_ids)))
 
 
+def _is_uncommitted(model: Snapshot, release: Release) -> bool:
+    published = get_record(model, keys.PUBLISHED, Published)
+    is_latest = release.version == published.version or release.model == published.model
+    return is_latest and has_uncommitted_updates(model, published.model)
+
+
 def _refuse_uncommitted_release(model: Snapshot) -> None:
     """Nothing could replace a release after the retirement had rejected its updates."""
-    published, release = get_record(model, keys.PUBLISHED, Published), get_releases(model).current
-    if release is None or not has_uncommitted_updates(model, published.model):
-        return
-    if release.version == published.version or release.model == published.model:
+    if (release := get_releases(model).current) and _is_uncommitted(model, release):
+        version = get_record(model, keys.PUBLISHED, Published).version
         raise RequestError(
             "conflict",
-            f"release {release.number} includes the updates of round {published.version}, which "
+            f"release {release.number} includes the updates of round {version}, which "
             "is not committed, so the retirement would reject them; wait for the commit, or "
             "release an earlier version",
         )
 
 
-def retire_model(model_name: str) -> Action:
+def _drop_uncommitted_weights(model: Snapshot) -> Transaction:
+    """Drop the candidates, and the superseded releases whose updates the retirement rejects."""
+    releases = replace(get_releases(model), open_candidate=None, recommended_candidate=None)
+    deletes = [
+        keys.build_key(keys.RETAINED_RELEASES, release.number)
+        for release in list_retained_releases(model)
+        if release != releases.current and _is_uncommitted(model, release)
+    ]
+    puts = {keys.RELEASES: encode_json(releases)}
+    return Transaction(puts=puts, deletes=deletes, delete_prefixes=[keys.CANDIDATE_EVALUATIONS])
+
+
+def plan_retirement(snapshot: Snapshot, record: ModelRecord) -> Change:
     """Reject the uncommitted updates (P1), release what only training needs, and end all writes.
 
-    Receipts, reports, releases, pinned versions and the last committed version stay.
+    Receipts, reports, committed releases, pinned versions and the last committed version stay.
     """
-    record_key = get_record_key(model_name)
-    compared_keys = (record_key, keys.OPEN_ROUND, keys.PUBLISHED, keys.COMMITTED, keys.RELEASES)
+    record_key, model = get_record_key(record.name), select_model(snapshot, record.name)
+    published = get_record(model, keys.PUBLISHED, Published)
+    committed_version = get_record(model, keys.COMMITTED, int)
+    puts = {
+        record_key: encode_json(replace(record, retired_at=time.time())),
+        keys.PUBLISHED: encode_json(replace(published, checkpoint=None, direction=None, steps=())),
+    }
+    # Every member is listed, since an admission can follow this snapshot.
+    reasons = dict.fromkeys(_list_member_ids(snapshot), "an administrator retired the model")
+    first_number = published.version + (committed_version == published.version)
+    for number in range(first_number, get_record(model, keys.OPEN_ROUND, OpenRound).number + 1):
+        key = keys.build_key(keys.REJECTIONS, number)
+        puts[key] = encode_json(reasons | (find_record(model, key, dict[str, str]) or {}))
+    expired_keys, aborted_versions = [], {}
+    for retained in list_records(model, keys.VERSIONS, RetainedVersion):
+        key = keys.build_key(keys.VERSIONS, retained.version)
+        if not retained.is_pinned and retained.version < committed_version:
+            expired_keys.append(key)
+        elif has_uncommitted_updates(model, retained.model):
+            aborted_versions[key] = encode_json(replace(retained, is_aborted=True))
+    transaction = Transaction(
+        get_revisions(model, record_key, *_RETIREMENT_KEYS, *aborted_versions),
+        puts | aborted_versions,
+        [*expired_keys, keys.REPLACEMENT, keys.ROLLBACK],
+        [keys.ADMISSIONS, keys.STAND_INS],
+    ).merge(_drop_uncommitted_weights(model))
+    details = {"model": record.name, "committed_version": committed_version}
+    return Change(scope_transaction(record.name, transaction), details)
 
+
+def retire_model(model_name: str) -> Action:
     def plan_change(snapshot: Snapshot) -> Change | None:
         refusal = "the default model cannot be retired; `layerfair cluster pause` stops its rounds"
         record = _get_named_record(snapshot, model_name, refusal)
         if not record.is_active:
             return None
-        model = select_model(snapshot, model_name)
-        published = get_record(model, keys.PUBLISHED, Published)
-        committed_version = get_record(model, keys.COMMITTED, int)
-        _refuse_uncommitted_release(model)
-        puts = {
-            record_key: encode_json(replace(record, retired_at=time.time())),
-            keys.PUBLISHED: encode_json(
-                replace(published, checkpoint=None, direction=None, steps=())
-            ),
-        }
-        # Every member is listed, since an admission can follow this snapshot.
-        reasons = dict.fromkeys(_list_member_ids(snapshot), "an administrator retired the model")
-        first_number = published.version + (committed_version == published.version)
-        for number in range(first_number, get_record(model, keys.OPEN_ROUND, OpenRound).number + 1):
-            key = keys.build_key(keys.REJECTIONS, number)
-            puts[key] = encode_json(reasons | (find_record(model, key, dict[str, str]) or {}))
-        expired_keys, aborted_versions = [], {}
-        for retained in list_records(model, keys.VERSIONS, RetainedVersion):
-            key = keys.build_key(keys.VERSIONS, retained.version)
-            if not retained.is_pinned and retained.version < committed_version:
-                expired_keys.append(key)
-            elif has_uncommitted_updates(model, retained.model):
-                aborted_versions[key] = encode_json(replace(retained, is_aborted=True))
-        transaction = Transaction(
-            get_revisions(model, *compared_keys, *aborted_versions),
-            puts | aborted_versions,
-            [*expired_keys, keys.REPLACEMENT, keys.ROLLBACK],
-            [keys.ADMISSIONS, keys.STAND_INS],
-        )
-        details = {"model": model_name, "committed_version": committed_version}
-        return Change(scope_transaction(model_name, transaction), details)
+        _refuse_uncommitted_release(select_model(snapshot, model_name))
+        return plan_retirement(snapshot, record)
 
-    prefixes = (keys.MEMBERS, keys.VERSIONS, keys.REJECTIONS)
-    ranges = scope_ranges(model_name, (*compared_keys, *map(keys.build_range, prefixes)))
-    return Action("model.retire", model_name, ranges, plan_change)
+    prefixes = (keys.MEMBERS, keys.VERSIONS, keys.REJECTIONS, keys.RETAINED_RELEASES)
+    ranges: list[Range | str] = [get_record_key(model_name), *_RETIREMENT_KEYS]
+    ranges += map(keys.build_range, prefixes)
+    return Action("model.retire", model_name, scope_ranges(model_name, ranges), plan_change)

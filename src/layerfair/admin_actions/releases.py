@@ -1,7 +1,8 @@
 """The administrator's release of a version, or of the candidate that awaits approval."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import Any
 
 from layerfair.admin_actions.audit import Action, Change
 from layerfair.admin_actions.round_control import get_retained_version
@@ -11,7 +12,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.aborts import refuse_aborted_version
 from layerfair.rounds.last_known import LastKnown, LastKnownByVersion
 from layerfair.rounds.records import Published, StoredEvaluation, get_record, get_revisions
-from layerfair.rounds.releases.records import CandidateResults, Release
+from layerfair.rounds.releases.records import PROMOTION_SCORES_SEPARATOR, CandidateResults, Release
 from layerfair.rounds.releases.transitions import (
     CHANGE_RANGES,
     ReleaseChange,
@@ -23,31 +24,50 @@ def _describe_release(release: Release) -> dict[str, object]:
     return {"number": release.number, "version": release.version, "digest": release.model.digest}
 
 
+def _describe_promotion(promotion: Mapping[str, Any]) -> str:
+    comparison = promotion["comparison"]
+    reason = (
+        f"an administrator promoted release {comparison['challenger_release']} of model "
+        f"{promotion['challenger_name']}, after {comparison['compared_member_count']} of "
+        f"{comparison['eligible_member_count']} members had compared it with the release"
+    )
+    if (result := comparison["result"]) is None:
+        return reason
+    scores = (
+        f"{result[key]['challenger']:.4g} against {result[key]['champion']:.4g} for {label}"
+        for key, label in (("worst_decile", "the worst 10%"), ("all_members", "all"))
+    )
+    return f"{reason}{PROMOTION_SCORES_SEPARATOR}{result['metric']:.80} {', and '.join(scores)}"
+
+
 def release_version(
     version: int,
     evaluations: Sequence[StoredEvaluation],
     earlier_scores: LastKnown,
     last_known: LastKnownByVersion,
+    promotion: Mapping[str, Any] | None = None,
 ) -> Action:
     """Release `version`, with a report of its `evaluations` and the others' `earlier_scores`.
 
     Retention deletes the key that this compares, so a released model is never collected.
     """
     version_key = keys.build_key(keys.VERSIONS, version)
+    reason, promotion_details = f"an administrator released version {version}", {}
+    if promotion:
+        reason, promotion_details = _describe_promotion(promotion), {"promotion": promotion}
 
     def plan_change(snapshot: Snapshot) -> Change:
         check_candidate_scores(snapshot, last_known)
-        change, reason = (
-            ReleaseChange(snapshot, time.time(), last_known),
-            f"an administrator released version {version}",
-        )
+        change = ReleaseChange(snapshot, time.time(), last_known)
         retained = get_retained_version(snapshot, version)
         refuse_aborted_version(retained)
         release = change.add_release(retained, evaluations, "administrator", reason, earlier_scores)
         comparison = Transaction(get_revisions(snapshot, version_key))
-        return Change(change.build_transaction().merge(comparison), _describe_release(release))
+        details = _describe_release(release) | promotion_details
+        return Change(change.build_transaction().merge(comparison), details)
 
-    return Action("model.release", {"version": version}, [*CHANGE_RANGES, version_key], plan_change)
+    arguments = {"version": version, **promotion_details}
+    return Action("model.release", arguments, [*CHANGE_RANGES, version_key], plan_change)
 
 
 def release_candidate(number: int, last_known: LastKnownByVersion) -> Action:

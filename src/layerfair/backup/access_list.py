@@ -18,6 +18,7 @@ from layerfair.rounds.credentials import (
 )
 from layerfair.rounds.erasures import ERASED_HASH_RANGE, encode_erased_hashes, list_erased_hashes
 from layerfair.rounds.members import list_member_records
+from layerfair.rounds.models import MODEL_RANGE, list_model_records
 from layerfair.rounds.records import Member, Published, get_record, list_records
 
 ACCESS_RANGES = (
@@ -27,7 +28,22 @@ ACCESS_RANGES = (
     keys.build_range(keys.NAMED_CREDENTIALS),
     RETIRED_RANGE,
     ERASED_HASH_RANGE,
+    MODEL_RANGE,
 )
+
+
+@dataclass(frozen=True)
+class ModelAccess:
+    """Who may train a named model. `member_ids=None` stands for all members."""
+
+    name: str
+    is_retired: bool
+    member_ids: tuple[str, ...] | None
+
+
+def list_model_access(snapshot: Snapshot) -> tuple[ModelAccess, ...]:
+    records = list_model_records(snapshot)
+    return tuple(ModelAccess(item.name, not item.is_active, item.member_ids) for item in records)
 
 
 @dataclass(frozen=True)
@@ -42,6 +58,7 @@ class AccessList:
     """Empty in the lists of 0.2."""
     retired_hashes: frozenset[str] = frozenset()
     erased_hashes: frozenset[str] = frozenset()
+    models: tuple[ModelAccess, ...] = ()
 
     @property
     def order(self) -> tuple[int, int]:
@@ -97,4 +114,5 @@ def get_access_list(snapshot: Snapshot) -> AccessList:
         tuple(list_named_credentials(snapshot)),
         frozenset(list_retired_hashes(snapshot)),
         list_erased_hashes(snapshot),
+        list_model_access(snapshot),
     )

@@ -9,9 +9,9 @@ from dataclasses import replace
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import AggregatorState
+from layerfair.backup.manifest import build_snapshot
 from layerfair.backup.renumbering import Renumbering, renumber_rounds, shift_state
 from layerfair.config import RoundSettings
-from layerfair.metadata import Entry, Range, Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.records import Checkpoint, OpenRound, Published, RoundRecord
 from layerfair.rounds.transitions import list_version_records
@@ -54,8 +54,7 @@ def build_first_version(
     }
     if first_version == 0:
         return Renumbering(values, {})
-    entries = [Entry(key, value, 0) for key, value in values.items()]
-    snapshot = Snapshot(0, {Range("", is_prefix=True): entries})
+    snapshot = build_snapshot(values)
     state = shift_state(checkpoint.state, -checkpoint.state.version)
     result = renumber_rounds(
         snapshot, replace(checkpoint, state=state), configured, first_version, now, {}

@@ -52,6 +52,10 @@ class Manifest:
         return {name: select_model(snapshot, name) for name in names}
 
 
+def build_snapshot(values: Mapping[str, bytes]) -> Snapshot:
+    return Snapshot(0, {Range("", is_prefix=True): [Entry(*item, 0) for item in values.items()]})
+
+
 def encode_manifest(manifest: Manifest) -> bytes:
     """Encode `manifest` such that the release that took the snapshot can read it."""
     if manifest.format_version >= 3:

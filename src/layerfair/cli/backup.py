@@ -183,7 +183,8 @@ def _print_access(result: "RestoreResult") -> None:
     typer.echo(
         "Members get 503 until you have repeated any missing revocation or rotation, and "
         f"confirmed the list:\n  layerfair member list --kit {kit}\n"
-        f"  layerfair member confirm --kit {kit}"
+        + (f"  layerfair models list --json --kit {kit}\n" if access.access_list.models else "")
+        + f"  layerfair member confirm --kit {kit}"
     )
 
 

@@ -148,10 +148,13 @@ def set_eligible_members(
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Set a model's eligible members. Any other loses its pending update and history there."""
+    from layerfair.admin.access import save_access_list
+
     if ((eligible_ids := _read_member_ids(member_ids, member_file)) is None) != includes_all:
         raise ConfigurationError("pass either --all, or --member or --members")
     with connect(kit, timeout) as session:
         session.apply("PUT", f"/v1/admin/models/{name}/members", {"member_ids": eligible_ids})
+        save_access_list(session)
     count = (
         "all members" if eligible_ids is None else format_count(len(set(eligible_ids)), "member")
     )
@@ -166,8 +169,11 @@ def retire_model(
 
     Its reports, receipts, release, pinned versions and last committed version stay.
     """
+    from layerfair.admin.access import save_access_list
+
     with connect(kit, timeout) as session:
         session.apply("POST", f"/v1/admin/models/{name}/retire")
+        save_access_list(session)
     typer.echo(f"Model {name} is retired. Its name cannot be used again.")
 
 
@@ -233,8 +239,9 @@ def promote_challenger(
             raise ConfigurationError(f"model {name} has no release yet")
         if not force and (objection := find_objection(comparison)):
             raise ConfigurationError(f"{objection}; pass --force to promote it anyway")
+        promotion = {"challenger_name": name, "comparison": comparison}
         with connect(kit, timeout, model_name=comparison["champion_name"]) as champion:
-            release = promote_release(challenger, champion, number, typer.echo)
+            release = promote_release(challenger, champion, promotion, typer.echo)
             theirs, ours = (s.get("/v1/admin/settings")["settings"] for s in (champion, challenger))
     typer.echo(
         f"Release {release['number']} of {comparison['champion_name']} has the weights of release "

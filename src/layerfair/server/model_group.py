@@ -8,7 +8,7 @@ import logging
 import time
 from dataclasses import dataclass, replace
 
-from layerfair._support.concurrency import gather_or_cancel, repeat_forever
+from layerfair._support.concurrency import gather_or_cancel, get_first_result, repeat_forever
 from layerfair._support.task_failures import NextWork, TaskFailures
 from layerfair.archive.index import get_index_directory, prepare_index
 from layerfair.compute.disk_reserve import get_round_bytes
@@ -144,8 +144,7 @@ class ModelGroup:
             model.set_term(term_revision)
 
     async def _follow_records(self) -> NextWork:
-        metadata = self._node.metadata
-        snapshot = await metadata.read(MODEL_RANGE, keys.DEPLOYMENT)
+        snapshot = await self._node.metadata.read(MODEL_RANGE, keys.DEPLOYMENT)
         # A restored deployment has no identity until the default model's coordinator has started.
         records = list_model_records(snapshot) if snapshot.get(keys.DEPLOYMENT) else []
         outcomes = await asyncio.gather(*map(self._apply_record, records), return_exceptions=True)
@@ -158,12 +157,21 @@ class ModelGroup:
         for error in filter(None, outcomes):
             if not isinstance(error, ModelRetiredError):  # The next snapshot shows that.
                 raise error
-        return metadata.wait_for_change((keys.MODELS, keys.DEPLOYMENT), snapshot.revision)
+        return self._wait_for_change(snapshot.revision)
+
+    async def _wait_for_change(self, revision: int) -> None:
+        """Return once the records have changed, or a model's background tasks have ended."""
+        change = self._node.metadata.wait_for_change((keys.MODELS, keys.DEPLOYMENT), revision)
+        ends = [asyncio.wait([model.background]) for model in self._named.values()]
+        await get_first_result([change, *ends])
 
     async def _apply_record(self, record: ModelRecord) -> None:
         if previous := self._named.get(record.name):
             loaded = previous.record.schema_version, previous.record.is_active
-            if loaded == (record.schema_version, record.is_active):
+            if (background := previous.background).done():
+                error = None if background.cancelled() else background.exception()
+                logger.error("reloading model %r, whose tasks failed", record.name, exc_info=error)
+            elif loaded == (record.schema_version, record.is_active):
                 return
             await self._named.pop(record.name).stop()
             del self._task_failures.children[record.name]

@@ -30,7 +30,9 @@ async def store_reference(
     Of the files that arrive during one version, the first stands.
     """
     key, targets_key = list_member_keys(member_id)
-    snapshot = await context.metadata.read(key, credential_key, keys.PUBLISHED)
+    # A removal from a named model leaves the credential unchanged.
+    compared_keys = (key, credential_key, keys.STAND_IN_REVOCATION)
+    snapshot = await context.metadata.read(*compared_keys, keys.PUBLISHED)
     confirm_member(snapshot, credential_key, member_id)
     decode_reference(content)
     version = get_record(snapshot, keys.PUBLISHED, Published).version
@@ -39,7 +41,7 @@ async def store_reference(
         return
     file = create_reference("reference", len(content))
     puts = {key: encode_json(StoredReference(file, version))}
-    revisions = get_revisions(snapshot, key, credential_key)
+    revisions = get_revisions(snapshot, *compared_keys)
     await _commit_file(context, file, content, Transaction(revisions, puts, [targets_key]))
 
 

@@ -17,6 +17,7 @@ from functools import wraps
 from pathlib import Path
 
 from layerfair.archive.index import ArchiveIndex
+from layerfair.compute.on_demand_pool import OnDemandPool
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.sqlite import SqliteStore
@@ -38,6 +39,7 @@ STEP_BY_PUT_PREFIX = {
     "admission/": "admit",
     "evaluation/": "evaluate",
     "intent/update-": "declare_update",
+    "intent/reference-": "declare_reference",
     "intent/model-": "declare_model",
     "intent/archive-": "declare_archive",
 }
@@ -222,6 +224,11 @@ def install_hooks():
         with suppress(OSError), (CONTROL_DIRECTORY / "streams").open("a") as file:
             file.write("+")
         return connect(*arguments)
+
+    @wrap_attribute(OnDemandPool, "supervise_workers")
+    async def supervise_workers(supervise, pool):
+        reach_point("before_supervise_workers")
+        await supervise(pool)
 
     @wrap_attribute(ArchiveIndex, "_add_segment")
     def add_segment(add, *arguments):

@@ -23,6 +23,8 @@ from layerfair.rounds.records import (
 )
 from layerfair.storage.layout import StoredModel
 
+PROMOTION_SCORES_SEPARATOR = ". On the same rows, it scored "
+"""In a release's reason. The scores after it may be those of one member."""
 RETAINED_RANGES = (keys.RELEASES, keys.build_range(keys.RETAINED_RELEASES))
 
 

@@ -15,7 +15,13 @@ from layerfair.protocol.report import MemberResult, OtherScores
 from layerfair.rounds.last_known import LastKnown
 from layerfair.rounds.member_cache import MemberCache
 from layerfair.rounds.records import StoredEvaluation
-from layerfair.rounds.releases.records import Candidate, CandidateResults, Release, ReleaseResults
+from layerfair.rounds.releases.records import (
+    PROMOTION_SCORES_SEPARATOR,
+    Candidate,
+    CandidateResults,
+    Release,
+    ReleaseResults,
+)
 from layerfair.rounds.reports import describe_member
 from layerfair.rounds.score_table import ScoreTable, build_score_table
 from layerfair.rounds.visibility import (
@@ -44,6 +50,8 @@ class Reader:
             return anonymize_reason(subject.outcome, subject.reason)
         if self.is_anonymous and isinstance(subject, Release) and subject.origin == "comparison":
             return anonymize_reason("won", subject.reason)
+        if self.is_anonymous:
+            return subject.reason.partition(PROMOTION_SCORES_SEPARATOR)[0]
         return subject.reason
 
 

@@ -24,6 +24,7 @@ from layerfair.admin_actions.member_settings import change_member_settings
 from layerfair.admin_actions.releases import release_candidate, release_version
 from layerfair.admin_actions.server_changes import allocate_generation
 from layerfair.archive.last_known_lookup import read_candidate_scores, read_last_known
+from layerfair.backup.access_list import list_model_access
 from layerfair.config import SERIAL_PATTERN, parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
@@ -156,9 +157,8 @@ async def patch_member_settings(request: web.Request) -> web.StreamResponse:
 async def list_members(request: web.Request) -> web.Response:
     context = get_model_context(request)
     last_known = await read_last_known(context.lookup, context.node.network)
-    snapshot = await context.metadata.read(
-        keys.PUBLISHED, keys.AUDIT_COUNT, *map(keys.build_range, (keys.MEMBERS, keys.REFUSALS))
-    )
+    ranges = map(keys.build_range, (keys.MEMBERS, keys.REFUSALS, keys.MODELS))
+    snapshot = await context.metadata.read(keys.PUBLISHED, keys.AUDIT_COUNT, *ranges)
     # Read second, these include every member that is erased in `snapshot`.
     erased_hashes = list_erased_hashes(await context.node.metadata.read(ERASED_HASH_RANGE))
 
@@ -178,6 +178,7 @@ async def list_members(request: web.Request) -> web.Response:
             "published_version": get_record(snapshot, keys.PUBLISHED, Published).version,
             "audit_entry_count": get_entry_count(snapshot),
             "erased_hashes": sorted(erased_hashes),
+            "models": list(map(vars, list_model_access(snapshot))),
         }
     )
 
@@ -352,11 +353,15 @@ async def add_release(request: web.Request) -> web.Response:
     )
     if body.version is not None and body.candidate is None:
         scores = await _read_scores(context, body.version)
-        create_action = partial(release_version, body.version, *scores)
-    elif body.candidate is not None and body.version is None:
+        promotion = body.promotion.model_dump() if body.promotion else None
+        create_action = partial(release_version, body.version, *scores, promotion=promotion)
+    elif body.candidate is not None and body.version is None and body.promotion is None:
         create_action = partial(release_candidate, body.candidate)
     else:
-        raise RequestError("invalid_request", "the body needs either version or candidate")
+        raise RequestError(
+            "invalid_request",
+            "the body needs either version or candidate, and promotion needs version",
+        )
     await _apply_release_action(context, create_action, origin := parse_origin(request))
     return web.json_response(
         (await read_request_entry(context.metadata, origin.request_id)).details

@@ -11,8 +11,10 @@ from layerfair.protocol.invitations import (
     MAX_VALIDITY_SECONDS,
 )
 from layerfair.protocol.kit import MAX_MEMBER_COUNT, MAX_MEMBER_ID_LENGTH, validate_member_id
+from layerfair.protocol.models import MODEL_NAME_PATTERN
 from layerfair.protocol.moves import MoveState
 from layerfair.protocol.report import Count, Fraction, Headline, Metric, Timestamp
+from layerfair.rounds.comparisons import ComparisonResult
 from layerfair.rounds.invitations import InvitationState
 from layerfair.rounds.refusals import Refusal
 
@@ -22,6 +24,7 @@ MemberId = Annotated[
     AfterValidator(validate_member_id),
     Field(json_schema_extra={"minLength": 1, "maxLength": MAX_MEMBER_ID_LENGTH}),
 ]
+ModelName = Annotated[str, Field(pattern=f"^{MODEL_NAME_PATTERN}$")]
 Digest = Annotated[str, Field(pattern="^[0-9a-f]{64}$", description="SHA-256 hex.")]
 
 
@@ -83,11 +86,32 @@ class MoveChange(RequestBody):
     )
 
 
+class Comparison(BaseModel):
+    """The members' evaluations of the current releases of a challenger and its champion."""
+
+    model_config = ConfigDict(allow_inf_nan=False)
+
+    champion_name: ModelName
+    challenger_release: Count | None
+    champion_release: Count | None
+    eligible_member_count: Count = Field(description="For both models.")
+    compared_member_count: Count
+    result: ComparisonResult | None
+
+
+class Promotion(RequestBody):
+    """The challenger whose release `version` holds, and the comparison that the caller has seen."""
+
+    challenger_name: ModelName
+    comparison: Comparison
+
+
 class ReleaseRequest(RequestBody):
     """Exactly one of a retained version and the candidate that awaits approval."""
 
     version: int | None = Field(default=None, ge=0, lt=10**12)
     candidate: int | None = Field(default=None, ge=1, lt=10**12)
+    promotion: Promotion | None = None
 
 
 class ListedMember(BaseModel):

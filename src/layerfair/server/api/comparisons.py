@@ -21,7 +21,8 @@ from layerfair.rounds.records import (
 )
 from layerfair.rounds.releases.records import get_releases
 from layerfair.server.api.access import CALLER, get_member_id
-from layerfair.server.api.model_documents import Comparison, ComparisonTask
+from layerfair.server.api.admin_documents import Comparison
+from layerfair.server.api.model_documents import ComparisonTask
 from layerfair.server.api.parsing import parse_evaluation, read_json_object
 from layerfair.server.api.served_model import SERVED_MODELS, get_model_context
 

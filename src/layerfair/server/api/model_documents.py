@@ -1,15 +1,11 @@
 """The bodies of the routes for named models. These types also generate their OpenAPI schemas."""
 
-from typing import Annotated, Any, Literal
+from typing import Any, Literal
 
 from pydantic import BaseModel, Field
 
-from layerfair.protocol.models import MODEL_NAME_PATTERN
 from layerfair.protocol.report import Count
-from layerfair.rounds.comparisons import ComparisonResult
-from layerfair.server.api.admin_documents import MemberId, RequestBody
-
-ModelName = Annotated[str, Field(pattern=f"^{MODEL_NAME_PATTERN}$")]
+from layerfair.server.api.admin_documents import MemberId, ModelName, RequestBody
 
 
 class EligibleMembers(RequestBody):
@@ -49,14 +45,3 @@ class ComparisonTask(BaseModel):
     champion_name: ModelName
     primary_metric: str = Field(description="The champion's.")
     is_due: bool = Field(description="Both have a release, and the caller has not compared these.")
-
-
-class Comparison(BaseModel):
-    """The members' evaluations of the current releases of a challenger and its champion."""
-
-    champion_name: ModelName
-    challenger_release: Count | None
-    champion_release: Count | None
-    eligible_member_count: Count = Field(description="For both models.")
-    compared_member_count: Count
-    result: ComparisonResult | None

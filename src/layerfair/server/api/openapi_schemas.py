@@ -6,6 +6,7 @@ from pydantic import TypeAdapter
 from pydantic.json_schema import GenerateJsonSchema
 
 from layerfair.admin_actions.audit import AuditEntry
+from layerfair.backup.access_list import ModelAccess
 from layerfair.backup.manifest import Manifest
 from layerfair.protocol.attachments import Attachment
 from layerfair.protocol.evaluation import Evaluation
@@ -123,7 +124,8 @@ SCHEMAS: dict[str, Schema] = {
         documents.MoveChange,
         documents.ReleaseRequest,
         documents.Rollback,
-        model_documents.Comparison,
+        documents.Comparison,
+        ModelAccess,
         model_documents.ComparisonTask,
         model_documents.EligibleMembers,
         model_documents.ListedModel,
