@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from support.known_issues import check_promise, mark_known_issue
 from support.torch_models import adapter, nn, torch
 
 from layerfair import FairAggregator, MemberUpdate
@@ -31,10 +32,12 @@ def train_member(model, weights, index):
     return MemberUpdate(str(index), update.delta, evaluation.loss, len(labels)), evaluation
 
 
-@pytest.mark.slow
-def test_default_updates_learn_without_a_rise_of_the_loss():
-    torch.manual_seed(0)
-    model = nn.Sequential(nn.Linear(FEATURE_COUNT, 768), nn.ReLU(), nn.Linear(768, 2))
+def train_federation(hidden_size, seed=0):
+    """Return the highest mean loss relative to the first, and the last mean accuracy."""
+    torch.manual_seed(seed)
+    model = nn.Sequential(
+        nn.Linear(FEATURE_COUNT, hidden_size), nn.ReLU(), nn.Linear(hidden_size, 2)
+    )
     aggregator = FairAggregator({name: t.numpy().copy() for name, t in model.state_dict().items()})
     losses = []
     for _ in range(9):
@@ -42,8 +45,24 @@ def test_default_updates_learn_without_a_rise_of_the_loss():
         evaluations = {update.member_id: evaluation for update, evaluation in results}
         aggregator.aggregate([update for update, _ in results], evaluations)
         losses.append(np.mean([evaluation.loss for evaluation in evaluations.values()]))
-    assert max(losses) <= 1.5 * losses[0]
-    assert np.mean([evaluation.accuracy for evaluation in evaluations.values()]) >= 0.9
+    accuracies = [evaluation.accuracy for evaluation in evaluations.values()]
+    return max(losses) / losses[0], np.mean(accuracies)
+
+
+@pytest.mark.slow
+def test_default_updates_learn_without_a_rise_of_the_loss():
+    loss_ratio, accuracy = train_federation(hidden_size=768)
+    assert loss_ratio <= 1.5
+    assert accuracy >= 0.9
+
+
+@pytest.mark.slow
+@mark_known_issue("no threshold separates these updates from those of conflicting members")
+def test_default_updates_train_a_narrow_head_without_a_rise_of_the_loss():
+    # Rounding changes which runs oscillate, so one seed would not fail on every processor.
+    for seed in range(5):
+        loss_ratio, accuracy = train_federation(hidden_size=256, seed=seed)
+        check_promise(loss_ratio <= 1.5 and accuracy >= 0.9, f"{seed=}, {loss_ratio=}, {accuracy=}")
 
 
 @pytest.mark.parametrize(
