@@ -35,6 +35,8 @@ MAX_GRADIENT_NORM = 1.0
 
 
 class PrivateFederation(TorchFederation):
+    run_forward = None  # With differential privacy, members send no reference for a stand-in.
+
     def __init__(self, task, seed, noise_multiplier):
         super().__init__(task, seed)
         self._private_model = GradSampleModule(self._model)
