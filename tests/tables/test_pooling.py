@@ -11,7 +11,7 @@ from layerfair.errors import ConfigurationError
 from layerfair.pooling.columns import StatisticsPool
 from layerfair.pooling.differencing import can_isolate_members
 from layerfair.protocol.statistics import Contribution, StatisticsRequest, parse_document
-from layerfair.tables import read_table
+from layerfair.tables import Preprocessing, read_table
 from layerfair.tables.summary import summarize_table
 
 
@@ -144,3 +144,56 @@ def test_inconsistent_contribution_is_refused(changes, message):
 def test_column_of_identifiers_is_refused_before_it_is_sent():
     with pytest.raises(ConfigurationError, match="Column 'id' has 30000 categories"):
         pool_tables([{"id": range(30_000)}], categorical_columns=["id"])
+
+
+def create_preprocessing():
+    """Of 300 rows, 297 have no refund, and 150 a branch that only one member has."""
+    tables = [
+        {
+            "amount": range(100),
+            "refund": [5, *[None] * 99],
+            "channel": ["atm", "web"] * 50,
+            "branch": ["main", f"branch {index}"] * 50,
+        }
+        for index in range(3)
+    ]
+    result = pool_tables(
+        tables, numeric_columns=["amount", "refund"], categorical_columns=["channel", "branch"]
+    )
+    return Preprocessing.from_json(Preprocessing.from_statistics(result).to_json())
+
+
+def create_table(row_count, **columns):
+    cells = {"amount": 3, "refund": 1, "channel": "ATM", "branch": "main"} | columns
+    return pd.DataFrame(cells, index=range(row_count))
+
+
+@pytest.mark.parametrize(
+    ("name", "cell", "min_row_count", "message"),
+    [
+        ("amount", None, 10, "no number in 10 of its 10 rows, against 0.0%"),
+        ("amount", "N/A", 10, "no number"),
+        ("channel", "", 10, "no published category"),
+        ("channel", "01", 10, r"no published .* has \['01'\] instead of \['atm', 'web'\]"),
+        ("branch", "branch 1", 20, "no published .* against 50.0%"),
+        ("refund", None, 1375, "no number .* against 99.0%"),
+    ],
+)
+def test_column_without_a_value_is_refused_unless_chance_explains_it(
+    name, cell, min_row_count, message
+):
+    preprocessing, table = create_preprocessing(), create_table(min_row_count, **{name: cell})
+    with pytest.raises(ConfigurationError, match=f"column '{name}' has {message}"):
+        preprocessing.transform(table)
+    features = preprocessing.transform(table, optional_columns=[name.upper()])
+    for row_count in (0, 1, min_row_count - 1):
+        assert np.array_equal(preprocessing.transform(table.head(row_count)), features[:row_count])
+
+
+def test_mostly_empty_column_is_reported_unless_it_was_so_in_the_statistics(caplog):
+    preprocessing = create_preprocessing()
+    preprocessing.transform(create_table(1, amount=None))
+    preprocessing.transform(create_table(100, refund=None))
+    assert not caplog.records
+    preprocessing.transform(create_table(100, amount=[1, *[None] * 99]))
+    assert "column 'amount' has no number in 99 of its 100 rows" in caplog.text

@@ -23,6 +23,12 @@ _PREPROCESSING_NAME = "preprocessing.json"
 ScorerPath = Annotated[Path, typer.Argument(metavar="SCORER", dir_okay=False)]
 Decimal = Annotated[str | None, typer.Option(help="The decimal mark, if it is ambiguous.")]
 Encoding = Annotated[str, typer.Option(help="Of the CSV files.")]
+OptionalColumns = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--optional-column", help="A column that may have no number or no published category."
+    ),
+]
 
 
 def _get_preprocessing(attachments: dict[str, bytes]) -> "Preprocessing":
@@ -59,6 +65,7 @@ def update_scorer_file(
         list[str] | None, typer.Option("--local-tensor", help="A pattern, as in the member loop.")
     ] = None,
     state_directory: Annotated[Path | None, typer.Option(show_default="KIT/state")] = None,
+    optional_columns: OptionalColumns = None,
     decimal: Decimal = None,
     encoding: Encoding = "utf-8",
     model_name: ModelName = DEFAULT_MODEL,
@@ -75,7 +82,9 @@ def update_scorer_file(
 
     def preprocess(table_path: Path, attachments: dict[str, bytes]) -> tuple[Any, Any]:
         preprocessing = _get_preprocessing(attachments)
-        features = preprocessing.transform(table_path, decimal=decimal, encoding=encoding)
+        features = preprocessing.transform(
+            table_path, optional_columns=optional_columns or (), decimal=decimal, encoding=encoding
+        )
         return features, read_column(table_path, label_column)
 
     report = update_scorer(
@@ -103,30 +112,33 @@ def score_table(
     path: ScorerPath,
     table_path: Annotated[Path, typer.Argument(metavar="TABLE", help="A CSV or .xlsx file.")],
     output_path: Annotated[
-        Path, typer.Option("--output", "-o", dir_okay=False, help="The CSV file to write.")
+        Path, typer.Option("--output", "-o", dir_okay=False, help="The CSV or .xlsx file to write.")
     ],
     id_column: Annotated[str | None, typer.Option(help="A column to copy to the output.")] = None,
+    optional_columns: OptionalColumns = None,
     decimal: Decimal = None,
     encoding: Encoding = "utf-8",
 ) -> None:
     """Write the calibrated probabilities and the alert of each row, in the table's order."""
     from layerfair.scoring import Scorer
-    from layerfair.tables import read_table
 
     if output_path.exists() and any(map(output_path.samefile, (path, table_path))):
         raise ConfigurationError(f"--output {output_path} is also an input")
     scorer = Scorer(path)
     preprocessing = _get_preprocessing(scorer.attachments)
-    outputs = scorer.score_rows(
-        preprocessing.transform(table_path, decimal=decimal, encoding=encoding)
+    features = preprocessing.transform(
+        table_path, optional_columns=optional_columns or (), decimal=decimal, encoding=encoding
     )
+    outputs = scorer.score_rows(features)
     import pandas as pd  # `transform` has reported its absence.
+
+    from layerfair.tables.identifiers import encode_results, read_identifiers
 
     table = pd.DataFrame(outputs["probabilities"]).add_prefix("probability_")
     if "alert" in outputs:
         table = pd.DataFrame({"probability": table["probability_1"], "alert": 1 * outputs["alert"]})
     if id_column:
-        ids = read_table(table_path, [], [id_column], encoding=encoding)[id_column]
-        table = pd.concat([ids.reset_index(drop=True), table], axis="columns")
-    replace_file(output_path, table.to_csv(index=False, lineterminator="\n").encode())
+        identifiers = read_identifiers(table_path, id_column, encoding)
+        table.insert(0, id_column, identifiers, allow_duplicates=True)
+    replace_file(output_path, encode_results(table, output_path.suffix))
     typer.echo(f"Wrote the scores of {len(table)} rows to {output_path}.")

@@ -1,17 +1,31 @@
 """Turn a table into the same features at every member."""
 
+import logging
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
-from typing import Annotated, Literal, Self
+from collections.abc import Collection, Iterable, Sequence
+from typing import Annotated, Any, Literal, Self
 
 import numpy as np
 from numpy.typing import NDArray
 from pydantic import Field
 
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.statistics import Document, StatisticsResult, parse_document
-from layerfair.tables.reading import TableSource, read_table
+from layerfair.protocol.statistics import (
+    Document,
+    StatisticsResult,
+    normalize_column_name,
+    parse_document,
+)
+from layerfair.tables.reading import TableSource, describe_source, read_table
+
+logger = logging.getLogger("layerfair.client")
+
+# A column without a value is refused if independent rows would give one this rarely. Rows are not
+# independent, so a share counts as at least the minimum, with which that takes 10 rows.
+_MAX_EMPTY_PROBABILITY = 1e-6
+_MIN_UNKNOWN_SHARE = 0.25
+_WARNING_EXCESS_SHARE = 0.5
 
 
 class Standardization(Document):
@@ -37,6 +51,8 @@ class Preprocessing(Document):
     format_version: Literal[1] = 1
     standardizations: dict[str, Standardization]
     vocabularies: dict[str, list[str]]
+    unknown_shares: dict[str, Annotated[float, Field(ge=0, le=1)]] = Field(default_factory=dict)
+    """By column: the share of the statistics' rows with no number, or no published category."""
 
     @classmethod
     def from_statistics(cls, result: StatisticsResult) -> Self:
@@ -51,7 +67,13 @@ class Preprocessing(Document):
         }
         if not (standardizations or vocabularies):
             raise ConfigurationError("the statistics have no column that enough members share")
-        return cls(standardizations=standardizations, vocabularies=vocabularies)
+        counts = {name: column.count for name, column in result.numeric.items()}
+        counts |= {n: sum(result.categorical[n].frequencies.values()) for n in vocabularies}
+        return cls(
+            standardizations=standardizations,
+            vocabularies=vocabularies,
+            unknown_shares={name: 1 - count / result.row_count for name, count in counts.items()},
+        )
 
     @classmethod
     def from_json(cls, content: bytes | str) -> Self:
@@ -71,20 +93,62 @@ class Preprocessing(Document):
         return len(self.feature_names)
 
     def transform(
-        self, source: TableSource, *, decimal: str | None = None, encoding: str = "utf-8"
+        self,
+        source: TableSource,
+        *,
+        optional_columns: Collection[str] = (),
+        decimal: str | None = None,
+        encoding: str = "utf-8",
     ) -> NDArray[np.float32]:
-        """Return one row of features for each row that `read_table` finds in `source`."""
+        """Return one row of features for each row that `read_table` finds in `source`.
+
+        Only `optional_columns` may lack a usable value in more rows than the statistics explain.
+        """
+        if isinstance(optional_columns, str):
+            raise ConfigurationError("optional_columns must be a list of names")
         names = list(self.standardizations), list(self.vocabularies)
         table = read_table(source, *names, decimal=decimal, encoding=encoding)
         features, offset = np.zeros((len(table), self.feature_count), np.float32), 0
+        known_counts = {}
         for name, standardization in self.standardizations.items():
             values = (table[name] - standardization.mean) / standardization.scale
             features[:, offset] = values.fillna(0.0)
+            known_counts[name] = int(values.count())
             offset += 1
         for name, vocabulary in self.vocabularies.items():
             index_by_category = _match_categories(table[name].unique(), vocabulary)
             indexes = table[name].map(index_by_category).to_numpy(np.float64)
             (rows,) = np.nonzero(~np.isnan(indexes))
             features[rows, offset + indexes[rows].astype(int)] = 1.0
+            known_counts[name] = len(rows)
             offset += len(vocabulary)
+        optional_names = set(map(normalize_column_name, optional_columns))
+        for name, known_count in known_counts.items():
+            if normalize_column_name(name) not in optional_names:
+                self._check_column(describe_source(source), name, table[name], known_count)
         return features
+
+    def _check_column(self, description: str, name: str, cells: Any, known_count: int) -> None:
+        """Refuse a column that is evidently lost, and warn of one that may be."""
+        row_count, share = len(cells), self.unknown_shares.get(name, 0.0)
+        is_lost = (
+            not known_count and max(share, _MIN_UNKNOWN_SHARE) ** row_count < _MAX_EMPTY_PROBABILITY
+        )
+        if not is_lost and (
+            row_count < 2 or 1 - known_count / row_count <= share + _WARNING_EXCESS_SHARE
+        ):
+            return
+        kind, examples = "number", ""
+        if vocabulary := self.vocabularies.get(name):
+            kind, categories = "published category", set(cells) - {""}
+            if others := sorted(categories - _match_categories(categories, vocabulary).keys()):
+                examples = f" It has {others[:3]!r:.100} instead of {vocabulary[:3]!r:.100}."
+        message = (
+            f"{description}: column {name!r} has no {kind} in {row_count - known_count} of its "
+            f"{row_count} rows, against {share:.1%} in the statistics.{examples} Correct the "
+            "table, or name the column with --optional-column or optional_columns= if your rows "
+            "really have no such values"
+        )
+        if is_lost:
+            raise ConfigurationError(message)
+        logger.warning("%s", message)

@@ -13,6 +13,10 @@ if TYPE_CHECKING:
 TableSource: TypeAlias = "pd.DataFrame | str | PathLike[str]"
 
 
+def describe_source(source: TableSource) -> str:
+    return str(source) if isinstance(source, str | PathLike) else "the DataFrame"
+
+
 def read_table(
     source: TableSource,
     numeric_columns: Sequence[str] = (),
@@ -46,6 +50,5 @@ def read_table(
         columns = {n: parse_numbers(cells[n], decimal, is_localized) for n in numeric_columns}
         columns |= {name: parse_categories(cells[name]) for name in categorical_columns}
     except ConfigurationError as error:
-        description = "the DataFrame" if isinstance(source, pd.DataFrame) else source
-        raise ConfigurationError(f"{description}: {error}") from None
+        raise ConfigurationError(f"{describe_source(source)}: {error}") from None
     return pd.DataFrame(columns, index=source.index if isinstance(source, pd.DataFrame) else None)
