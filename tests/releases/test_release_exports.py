@@ -10,6 +10,7 @@ import torch
 from support.backups import restore_cluster
 from support.cluster import wait_until
 from support.commands import add_credential, read_json, run_command
+from support.members import PerturbedModel
 from support.moves import finish_move, prepare_move
 from support.raw_api import RawApi
 from support.raw_releases import ReleaseDriver, start_release_cluster
@@ -17,6 +18,7 @@ from support.raw_releases import ReleaseDriver, start_release_cluster
 import layerfair.torch
 from layerfair import Evaluation
 from layerfair.client import ApiError, NoReleaseError, export_release, fetch_attachments
+from layerfair.client.member import iterate_versions
 from layerfair.cluster.local import LocalCluster
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.attachments import MAX_ATTACHMENT_BYTES
@@ -178,6 +180,52 @@ def test_loop_stops_once_its_attachments_have_changed(tmp_path):
         attach_file(cluster, "scales.json", b"second")
         with pytest.raises(ConfigurationError, match=r"changed the attachment scales\.json"):
             next(rounds)
+
+
+class RecordingModel(PerturbedModel):
+    def __init__(self):
+        self.compared_versions = []
+
+    def evaluate_other_weights(self, model, local_weights):
+        self.compared_versions.append(model.version)
+        return Evaluation(0.5, 0.8, 100)
+
+
+def list_compared_versions(cluster, attachments):
+    """Run one round of the second member, which the driver never trains, in a new loop."""
+    kit, model = cluster.member_kits["member-002"], RecordingModel()
+    run_command(cluster.admin_kit, "cluster", "pause")  # The candidate stays open.
+    list(iterate_versions(kit, model, once=True, attachments=attachments, show_progress=False))
+    return model.compared_versions
+
+
+@pytest.mark.parametrize("attachments", [None, {"scales.json": b"second"}])
+@pytest.mark.parametrize("is_candidate_earlier", [False, True])
+def test_loop_evaluates_no_weights_on_the_rows_of_other_attachments(
+    driver, cluster, caplog, attachments, is_candidate_earlier
+):
+    attach_file(cluster, "scales.json", b"first")
+    if is_candidate_earlier:
+        driver.open_candidate()
+        attach_file(cluster, "scales.json", b"second")
+    else:
+        driver.decide_candidate()
+        assert "model release VERSION" in attach_file(cluster, "scales.json", b"second")
+        driver.open_candidate()
+    assert list_compared_versions(cluster, attachments) == []
+    subject = "candidate" if is_candidate_earlier else "release"
+    assert f"{subject} 1 needs rows that are prepared with another scales.json" in caplog.text
+
+
+@pytest.mark.parametrize("attachments", [None, {"scales.json": b"second"}])
+def test_loop_compares_again_once_the_release_has_its_attachments(driver, cluster, attachments):
+    attach_file(cluster, "scales.json", b"first")
+    run_command(cluster.admin_kit, "model", "release", 0)
+    attach_file(cluster, "scales.json", b"second")
+    run_command(cluster.admin_kit, "model", "release", driver.complete_round().version)
+    attach_file(cluster, "notes.txt", b"The loop does not use this file.")
+    driver.open_candidate()
+    assert list_compared_versions(cluster, attachments) == [1, 2]
 
 
 def test_export_loads_in_transformers_and_pytorch(tmp_path):

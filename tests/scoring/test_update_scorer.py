@@ -121,6 +121,13 @@ def test_previous_scorer_is_judged_with_its_own_attachments(cluster, tmp_path):
     assert second.previous.gain == pytest.approx(0, abs=1e-5)
     assert Scorer(path).attachments == {"scale.json": b"-1"}
 
+    # The member's own rows now follow a file that the release does not have.
+    (scale_path := tmp_path / "scale.json").write_text("2")
+    run_command(cluster.admin_kit, "attachment", "add", scale_path)
+    with pytest.raises(ConfigurationError, match=r"scale\.json has changed since release 2"):
+        update_scorer(*arguments)
+    assert update_scorer(*arguments, preprocess=preprocess, refit=False).score == first.score
+
 
 def test_local_tensors_start_from_the_release_and_then_from_the_loop(cluster, tmp_path):
     path, model = tmp_path / "scorer.onnx", create_model([0.0] * 4)
@@ -199,6 +206,7 @@ def test_commands_build_and_run_a_scorer_of_tables(cluster, tmp_path):
     for name, (features, labels) in {"training": TRAINING, "validation": VALIDATION}.items():
         table = pd.DataFrame(10 * features + 3, columns=list("abcd")).assign(fraud=1 * labels)
         table = table.assign(id=[f"{index:06}" for index in table.index])
+        table.loc[:2, "id"] = ["1.0", "TRUE", "a  b"]
         table.to_csv(tmp_path / f"{name}.csv", sep=";", decimal=",", index=False)
     (tmp_path / "definition.py").write_text("import torch\nmodel = torch.nn.Linear(4, 1)\n")
     scales = dict.fromkeys("abcd", Standardization(mean=3, scale=10))
@@ -231,6 +239,16 @@ def test_commands_build_and_run_a_scorer_of_tables(cluster, tmp_path):
     assert scores["id"].tolist() == table["id"].tolist()
     assert scores["alert"].mean() == pytest.approx(report["alerts"]["rate"])
     assert scores["probability"].mean() == pytest.approx(VALIDATION[1].mean(), rel=0.05)
+
+    table.head(100).assign(b=None).to_csv(tmp_path / "broken.csv", index=False)
+    score = "score scorer.onnx broken.csv --id-column id --output scores.xlsx"
+    broken_update = update.replace("training.csv", "broken.csv") + "fraud"
+    for arguments in (score, broken_update):
+        assert "broken.csv: column 'b' has no number" in run_scorer(arguments, expected_code=1)
+    assert not (tmp_path / "scores.xlsx").exists()
+    run_scorer(score + " --optional-column b")
+    scores = pd.read_excel(tmp_path / "scores.xlsx", dtype=object)
+    assert scores["id"].tolist() == table["id"].tolist()[:100]
 
 
 def test_call_in_the_loops_body_changes_no_update(cluster, tmp_path, monkeypatch):

@@ -39,6 +39,12 @@ def add_files(
     with connect(kit, timeout, model_name=model_name) as session:
         for name, first_version in add_attachments(session, contents).items():
             typer.echo(f"{name} is attached from version {first_version}.")
+        if session.get("/v1/status")["releases"]["current"]:
+            typer.echo(
+                "Members cannot compare candidates with a release that has other preprocessing. "
+                "If you changed that, run `layerfair model release VERSION` once training has "
+                "adapted to it."
+            )
 
 
 @app.command("remove")

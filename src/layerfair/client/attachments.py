@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from os import PathLike
 
 from layerfair.client.call import Call
-from layerfair.client.errors import create_proxy_failure
+from layerfair.client.errors import ApiError, create_proxy_failure
 from layerfair.client.transport import Transport
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.attachments import Attachment, select_digests, validate_attachment_name
@@ -51,6 +51,35 @@ def fetch_attachments(
         kit_directory, state_directory=state_directory, model_name=model_name
     ) as transport:
         return download_attachments(transport, version)
+
+
+def check_versions_fit_rows(
+    transport: Transport, attachments: Mapping[str, bytes] | None, versions: Mapping[str, int]
+) -> None:
+    """Raise ConfigurationError unless each version has the files that prepared the loop's rows.
+
+    `versions` are by description. Without `attachments`, the rows may depend on any latest file,
+    but a file that a version never had is taken for an addition to the exports.
+    """
+    try:
+        revisions = list_attachments(transport)
+    except ApiError as error:
+        if error.code != "not_found":
+            raise
+        return  # The servers precede release 0.5.
+    used = select_digests(revisions)
+    if attachments is not None:
+        used = {name: hashlib.sha256(content).hexdigest() for name, content in attachments.items()}
+    for description, version in versions.items():
+        digests = select_digests(revisions, version)
+        names = digests if attachments is None else used
+        if changed_names := sorted(name for name in names if digests.get(name) != used.get(name)):
+            raise ConfigurationError(
+                f"{description} needs rows that are prepared with another {changed_names[0]} than "
+                "this loop's. Comparisons resume once the loop and the release have the latest "
+                "files, for which the operator runs `layerfair model release VERSION`. If that "
+                "file does not affect the rows, pass the loop `attachments` without it"
+            )
 
 
 def check_attachments(transport: Transport, attachments: Mapping[str, bytes]) -> None:

@@ -7,6 +7,7 @@ from contextlib import contextmanager, suppress
 from typing import Any
 
 from layerfair.client.api import Client
+from layerfair.client.attachments import check_versions_fit_rows
 from layerfair.client.download import Model
 from layerfair.client.errors import EvaluationWindowClosedError
 from layerfair.client.local_model import LocalModel
@@ -59,12 +60,19 @@ def compare_candidate(
     reporter: ConsoleReporter,
     loaded_version: int,
     references: ReferenceSender,
+    attachments: Mapping[str, bytes] | None,
 ) -> bool:
     """Evaluate the candidate that awaits this member and the release, or return False."""
     candidate = version_tensors = None
     local_weights = release_tensors = local_model.get_local_weights()
     with _log_failure(client):
         if received := client.fetch_candidate():
+            versions = {
+                f"{type(item).__name__.lower()} {item.number}": item.version
+                for item in (received.release, received)
+                if item
+            }
+            check_versions_fit_rows(client.transport, attachments, versions)
             if received.release:
                 saved = find_release_tensors(client, received.release, local_weights)
                 release_tensors = local_model.select_loadable_weights(saved or {}) or local_weights

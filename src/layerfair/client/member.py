@@ -271,7 +271,7 @@ class _MemberLoop:
 
     def _compare_candidate(self, version: int) -> bool:
         return compare_candidate(
-            self.client, self.local_model, self.reporter, version, self.references
+            self.client, self.local_model, self.reporter, version, self.references, self.attachments
         )
 
     def _compare_last_candidate(self, last_model: Model) -> None:

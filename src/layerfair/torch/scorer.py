@@ -16,9 +16,10 @@ from torch import nn
 
 from layerfair._support.files import stage_file
 from layerfair.client import Client, Release
-from layerfair.client.attachments import download_attachments
+from layerfair.client.attachments import download_attachments, list_attachments
 from layerfair.client.state import lock_state
 from layerfair.errors import ConfigurationError, InvalidModelError
+from layerfair.protocol.attachments import select_digests
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.primary_metric import describe_metric, resolve_metric_name
 from layerfair.scoring.comparison import Comparison, compare_logits, compute_score
@@ -89,6 +90,8 @@ def update_scorer(
             metric = resolve_metric_name(primary_metric or settings["primary_metric"], alert_rate)
             release = _load_release(client, model, local_tensors, callable(refit))
             attachments = download_attachments(client.transport, release.version)
+            if preprocess is None:
+                _check_latest_attachments(client, release)
 
         def prepare_rows(name: str, rows: Any, files: dict[str, bytes]) -> LabeledRows:
             return parse_rows(name, preprocess(rows, files) if preprocess else rows)
@@ -110,7 +113,13 @@ def update_scorer(
         if previous:
             rows = validation
             if previous.attachments != attachments:
-                rows = prepare_rows("validation_rows", validation_rows, previous.attachments)
+                try:
+                    rows = prepare_rows("validation_rows", validation_rows, previous.attachments)
+                except ConfigurationError as error:
+                    raise ConfigurationError(
+                        f"cannot prepare the rows with the earlier attachments of {path}: {error}. "
+                        "Move that file away to deploy without a comparison"
+                    ) from error
                 _check_earlier_rows(previous, rows, validation, preprocess)
             previous_comparison = compare_with(str(path), _run_scorer(previous, rows)["logits"])
         if baseline is not None:
@@ -130,6 +139,18 @@ def update_scorer(
         if report.is_deployed:
             _write_scorer(path, fitted, validation, encode_metadata(report, attachments))
     return report
+
+
+def _check_latest_attachments(client: Client, release: Release) -> None:
+    """Rows that the caller has prepared are probably those of training, with the latest files."""
+    revisions = list_attachments(client.transport)
+    if changes := (
+        select_digests(revisions).items() ^ select_digests(revisions, release.version).items()
+    ):
+        raise ConfigurationError(
+            f"the attachment {min(changes)[0]} has changed since release {release.number}. Pass "
+            "`preprocess`, which prepares the rows with that release's own attachments"
+        )
 
 
 def _load_release(

@@ -1,0 +1,12 @@
+# A release was evaluated with a later version's preprocessing
+
+- **Found by:** reading the code, and then reproduced.
+- **Symptom:** After `attachment add` replaced a file, a restarted loop evaluated the old release on the new rows, which favours the candidate. It did the same with
+  a candidate that preceded the change. Without `preprocess`, `update_scorer` calibrated the old release on the caller's rows, and stored the old file with it.
+- **Cause:** The loop compared its files only with the latest ones, and `update_scorer` the release's only with the previous scorer's.
+- **Fix:** The loop skips a comparison unless both models have its files, and the operator releases the first version with the new ones. `update_scorer` requires `preprocess` while the release's files are not the latest.
+- **Failed or rejected:** Letting the candidate win without a comparison, as after a change of shapes, would release an untested model for any changed file.
+  A loop that prepares its rows for each model would need another `evaluate` in every adapter.
+- **Remains:** A restarted loop evaluates the last version before the change on the new rows, because it must train on that version.
+- **Tests:** `tests/releases/test_release_exports.py::test_loop_evaluates_no_weights_on_the_rows_of_other_attachments`,
+  `tests/scoring/test_update_scorer.py::test_previous_scorer_is_judged_with_its_own_attachments`.
