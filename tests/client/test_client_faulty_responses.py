@@ -17,6 +17,7 @@ from support.proxies import copy_kit
 
 from layerfair import Client, InvalidUpdateError
 from layerfair.client import AuthenticationError, call
+from layerfair.client.errors import ServerFailedError
 
 CONTENT = save(create_small_weights())
 DIGEST = hashlib.sha256(CONTENT).hexdigest()
@@ -62,7 +63,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(body)
 
-    do_GET = do_PUT = send_next_response  # noqa: N815
+    do_GET = do_HEAD = do_PUT = send_next_response  # noqa: N815
 
 
 @contextmanager
@@ -102,6 +103,24 @@ def test_a_bad_download_is_replaced_from_another_server(tmp_path, response):
         model = client.fetch_model()
     assert (model.version, save(model.weights)) == (3, CONTENT)
     assert script.requests[1][0] != script.requests[2][0]
+
+
+def test_refusal_of_a_head_request_is_attributed_to_its_sender(tmp_path):
+    def request_head(attempt):
+        try:
+            with attempt.open_response("HEAD", "/v1/model"):
+                return None
+        except (ServerFailedError, AuthenticationError) as error:
+            return type(error), str(error)
+
+    headers = {"Content-Type": "application/problem+json; charset=utf-8"}
+    responses = [(503, headers, b""), (401, headers, b""), (503, {}, b"")]
+    with serve_responses(tmp_path, *responses) as (client, _):
+        assert [client.transport.execute("HEAD", request_head, None) for _ in responses] == [
+            (ServerFailedError, "the server responded with HTTP 503 Service Unavailable"),
+            (AuthenticationError, "the server responded with HTTP 401 Unauthorized"),
+            (ServerFailedError, "a proxy responded in place of layerfair with HTTP 503: ''"),
+        ]
 
 
 def test_a_rate_limit_delays_the_retry_on_the_same_server(tmp_path):

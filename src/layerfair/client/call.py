@@ -15,6 +15,7 @@ from layerfair.client.errors import (
     RetryableError,
     ServerFailedError,
     create_proxy_failure,
+    infer_problem_body,
     parse_problem,
 )
 from layerfair.client.failover import (
@@ -253,7 +254,10 @@ class Call:
                 self._pool.on_announced_urls(urls.split())
             if response.status >= 300:
                 retry_after = response.headers.get("Retry-After", "")
-                raise parse_problem(response.status, connection.read_body(), retry_after)
+                content, content_type = connection.read_body(), response.headers.get_content_type()
+                if method == "HEAD" and content_type == "application/problem+json":
+                    content = infer_problem_body(response.status)
+                raise parse_problem(response.status, content, retry_after)
             yield connection
 
     def put_evaluation(self, target: str, content: bytes) -> None:

@@ -197,7 +197,7 @@ class Download:
             self._discard_partial()
         elif self.kind == "version":  # Servers refuse to resume an older release or candidate.
             self._is_partial_outdated = True
-            with suppress(PersistentFailureError):  # Only the refusal of a GET has a body.
+            with suppress(ApiError, PersistentFailureError):  # Only a GET's refusal has a cause.
                 version, steps = self._request_latest(call, [earlier.digest])
                 self._is_partial_outdated = steps.digest != earlier.digest
                 if version <= self.after_version or (

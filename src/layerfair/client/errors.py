@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Collection
+from http.client import responses
 from typing import Any
 
 from layerfair.errors import ConfigurationError, InvalidUpdateError, LayerfairError
@@ -126,6 +127,13 @@ def parse_json(status: int, body: bytes, required_keys: Collection[str] = ()) ->
     if not all(isinstance(document, dict) and key in document for key in required_keys):
         raise create_proxy_failure(status, body)
     return document
+
+
+def infer_problem_body(status: int) -> bytes:
+    """Return the generic problem details of `status`, which a response to HEAD omits."""
+    code = next((code for code, other in STATUS_BY_CODE.items() if other == status), None)
+    detail = f"the server responded with HTTP {status} {responses.get(status, '')}"
+    return json.dumps({"code": code, "detail": detail}).encode()
 
 
 def parse_problem(status: int, body: bytes, retry_after: str) -> ApiError | RetryableError:
