@@ -24,6 +24,7 @@ from layerfair.admin.session import open_session
 from layerfair.client import ApiError, joining
 from layerfair.client.joining import join_deployment
 from layerfair.client.preflight import run_preflight
+from layerfair.cluster.local import LocalCluster
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.invitations import load_invitation
 from layerfair.protocol.kit import hash_credential, load_kit
@@ -203,3 +204,23 @@ def test_preflight_names_each_problem(cluster, tmp_path, monkeypatch):
     cluster.servers[0].kill()
     error = run_command(kit, "preflight", "--timeout", 0, expected_code=1)
     assert f"the server check failed: {cluster.servers[0].url}" in error
+
+
+def test_new_id_must_differ_from_the_others_in_more_than_case(cluster, tmp_path):
+    kit = cluster.admin_kit
+    run_command(kit, "member", "invite", "north")
+    for command in ("add", "invite"):
+        for member_ids in (["Member-001"], ["NORTH"], ["metro", "Metro"]):
+            error = run_command(kit, "member", command, *member_ids, expected_code=1)
+            assert f"{member_ids[-1]!r} differs from {member_ids[-1].lower()!r} only in" in error
+    assert len(list(cluster.directory.glob("invitations/*"))) == 1
+    with pytest.raises(ConfigurationError, match="only in case"):
+        LocalCluster.create(
+            tmp_path / "new", cluster.directory / "initial.safetensors", 1, ["a", "A"]
+        )
+
+    # A revocation frees the spelling. Both IDs are then listed, as they can be in release 0.4.0.
+    run_command(kit, "member", "revoke", "member-001")
+    run_command(kit, "member", "add", "Member-001")
+    run_command(kit, "member", "add", "member-001")
+    run_command(kit, "member", "rotate", "Member-001")

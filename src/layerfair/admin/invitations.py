@@ -22,6 +22,7 @@ from layerfair.protocol.invitations import (
     format_fingerprint,
 )
 from layerfair.protocol.kit import (
+    check_distinct_ids,
     derive_directory_name,
     generate_credential,
     hash_credential,
@@ -62,6 +63,9 @@ def invite_members(
         invitations, members = fetch_invitations(session), fetch_member_list(session)
         skipped_ids = {key for key, item in invitations.items() if item["state"] != "expired"}
         skipped_ids |= {key for key, member in members.items() if member["revoked_at"] is None}
+        # The servers check this too, but only after a batch's files are written.
+        new_ids = (key for key in member_ids if key not in members and key not in invitations)
+        check_distinct_ids(new_ids, skipped_ids | invitations.keys())
         transport, first_index = session.transport, len(members) + len(invitations)
         transport.get_status()  # Learns the addresses of replaced machines.
         urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_text()

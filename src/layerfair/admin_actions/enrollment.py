@@ -1,16 +1,16 @@
 """The administrator's actions on members. Servers receive only the hashes of credentials."""
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import reduce
 
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
 from layerfair.admin_actions.credentials import RETIRED_RANGE, check_hashes_unused
-from layerfair.errors import RequestError
+from layerfair.errors import ConfigurationError, RequestError
 from layerfair.metadata import Snapshot, Transaction
-from layerfair.protocol.kit import MAX_MEMBER_COUNT
+from layerfair.protocol.kit import MAX_MEMBER_COUNT, check_distinct_ids
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import encode_retired_hashes
 from layerfair.rounds.erasures import ERASURE_RANGE, check_not_being_erased
@@ -25,6 +25,7 @@ from layerfair.rounds.records import (
     find_record,
     get_record,
     get_revisions,
+    list_records,
 )
 from layerfair.rounds.stand_ins import revoke_reference
 from layerfair.rounds.statistics import REQUEST_RANGE, list_contribution_keys
@@ -48,6 +49,20 @@ def _get_member(snapshot: Snapshot, member_id: str) -> Member:
     return member
 
 
+def check_new_ids(snapshot: Snapshot, member_ids: Iterable[str]) -> None:
+    """Refuse another spelling of an enrolled or invited ID. Listed IDs of 0.4.0 stay usable."""
+    members = list_records(snapshot, keys.MEMBERS, Member)
+    invited_ids = [keys.parse_last_part(entry.key) for entry in snapshot.list(keys.INVITATIONS)]
+    listed_ids = {member.member_id for member in members}.union(invited_ids)
+    try:
+        check_distinct_ids(
+            (member_id for member_id in member_ids if member_id not in listed_ids),
+            [member.member_id for member in members if member.revoked_at is None] + invited_ids,
+        )
+    except ConfigurationError as error:
+        raise RequestError("conflict", str(error)) from None
+
+
 def add_members(credential_hashes: Mapping[str, str]) -> Action:
     """Enroll all or none. A revoked ID can be enrolled again, with a new credential."""
 
@@ -66,6 +81,7 @@ def add_members(credential_hashes: Mapping[str, str]) -> Action:
         if not added:
             return None
         check_not_being_erased(snapshot, (member.member_id for member in added))
+        check_new_ids(snapshot, (member.member_id for member in added))
         check_hashes_unused(snapshot, (member.credential_hash for member in added))
         new_count = sum(_find_member(snapshot, member.member_id) is None for member in added)
         if (member_count := snapshot.count(keys.MEMBERS) + new_count) > MAX_MEMBER_COUNT:

@@ -11,7 +11,7 @@ from datetime import UTC, datetime
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
 from layerfair.admin_actions.credentials import check_hashes_unused
-from layerfair.admin_actions.enrollment import add_members
+from layerfair.admin_actions.enrollment import add_members, check_new_ids
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.invitations import format_fingerprint
@@ -39,6 +39,7 @@ def invite_members(secret_hashes: Mapping[str, str], validity_seconds: float) ->
 
     def plan_change(snapshot: Snapshot) -> Change | None:
         check_not_being_erased(snapshot, secret_hashes)
+        check_new_ids(snapshot, secret_hashes)
         now, puts = time.time(), {}
         for member_id, secret_hash in secret_hashes.items():
             if _is_enrolled(snapshot, member_id):

@@ -37,6 +37,7 @@ from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.kit import (
     ORIGIN_FILE_NAME,
     Kit,
+    check_distinct_ids,
     derive_directory_name,
     generate_credential,
     hash_credential,
@@ -217,6 +218,7 @@ def write_deployment(deployment: Deployment, plan: DeploymentPlan) -> None:
     member_ids = [validate_member_id(member_id) for member_id in plan.member_ids]
     if duplicates := [member_id for member_id, count in Counter(member_ids).items() if count > 1]:
         raise ConfigurationError(f"member ID {duplicates[0]!r} is listed more than once")
+    check_distinct_ids(member_ids)
     configs = _write_servers(deployment, plan)
     authority = create_authority(deployment.authority_directory)
     server_urls = [server.url for server in plan.servers]

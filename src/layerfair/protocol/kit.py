@@ -9,7 +9,7 @@ import os
 import re
 import secrets
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -94,6 +94,17 @@ def validate_member_id(member_id: str) -> str:
     if normalized != normalized.strip():
         raise ConfigurationError(f"member ID {normalized!r} starts or ends with a space")
     return normalized
+
+
+def check_distinct_ids(new_ids: Iterable[str], existing_ids: Iterable[str] = ()) -> None:
+    """Raise ConfigurationError if a new ID differs only in case from any other ID."""
+    spellings = {member_id.casefold(): member_id for member_id in existing_ids}
+    for member_id in new_ids:
+        if (other_id := spellings.setdefault(member_id.casefold(), member_id)) != member_id:
+            raise ConfigurationError(
+                f"member ID {member_id!r} differs from {other_id!r} only in case; use one "
+                "spelling for one member, and clearly different IDs for two"
+            )
 
 
 def derive_directory_name(member_id: str) -> str:
