@@ -11,14 +11,17 @@ from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
 from support.models import ModelApi, add_model
 from support.moves import finish_move, prepare_move
-from support.raw_api import RawApi, assert_no_unexpected_errors
+from support.raw_api import RawApi, assert_no_unexpected_errors, encode_delta
 from support.raw_releases import ReleaseDriver, start_release_cluster
 
 from layerfair import Client, Evaluation
 from layerfair._support.serialization import encode_json
+from layerfair.admin.invitations import invite_members, withdraw_invitations
+from layerfair.admin.session import open_session
 from layerfair.archive.frames import join_frames, split_frames
 from layerfair.archive.release_lookup import ArchivedRelease
 from layerfair.client import ApiError, Transport
+from layerfair.client.joining import join_deployment
 from layerfair.coordinator.erased_records import rewrite_segment
 from layerfair.rounds import keys
 from layerfair.rounds.pseudonyms import replace_member_ids
@@ -173,6 +176,55 @@ def test_restore_of_an_earlier_backup_erases_the_member_again_also_after_a_move(
         assert list_naming_parts(moved.admin_kit, tmp_path / "after") == []
         moved_kit = moved.directory / "members" / kit.name
         assert RawApi(moved_kit).request("GET", "/v1/status").status == 401
+
+
+@pytest.mark.parametrize("state", ["invited", "pending", "withdrawn"])
+def test_id_that_was_only_invited_is_erased(cluster, tmp_path, state):
+    admin_kit = cluster.admin_kit
+    with open_session(admin_kit, 60) as session:
+        path = invite_members(session, [NAME], tmp_path)[NAME]
+        if state == "withdrawn":
+            withdraw_invitations(session, [NAME])
+    if state == "pending":
+        join_deployment(path, tmp_path / "kit")
+    assert list_naming_parts(admin_kit, tmp_path / "before")
+    run_command(admin_kit, "member", "erase", NAME, "--yes")
+    wait_until(lambda: get_erasure(admin_kit)["finished_at"])
+    assert list_naming_parts(admin_kit, tmp_path / "after") == []
+    assert "no invitation" in run_command(admin_kit, "member", "approve", NAME, expected_code=1)
+    for name in (NAME, get_erasure(admin_kit)["pseudonym"]):
+        error = run_command(admin_kit, "member", "erase", name, "--yes", expected_code=1)
+        assert "there is no member" in error
+
+
+def test_erasure_deletes_the_scratch_files_of_paused_models(cluster):
+    add_model(cluster, "loans")
+    kit, scratch = add_member(cluster), cluster.servers[0].data_directory / "scratch"
+    for name in ("default", "loans"):
+        run_command(cluster.admin_kit, "cluster", "pause", "--model", name)
+
+    def leave_partial_upload(api):
+        known_paths, headers = set(scratch.glob("uploads/*")), {"Layerfair-Upload-Id": "p" * 16}
+        content = encode_delta((model := api.fetch_model()).create_delta())
+        connection = api.start_update("partial", model, content, len(content) // 2, headers)
+        (path,) = wait_until(lambda: set(scratch.glob("uploads/*.p*")) - known_paths)
+        connection.close()
+        return path
+
+    paths = [scratch / "sketches" / "0-64", scratch / "model-loans" / "sketches" / "0-64"]
+    for api in (RawApi(kit), ModelApi(kit, "loans")):
+        paths.append(leave_partial_upload(api))
+        headers = {"Layerfair-Upload-Id": "f" * 16}
+        assert api.put_update("finished", api.fetch_model(), headers=headers).status == 200
+    other_path = leave_partial_upload(RawApi(cluster.member_kits["member-001"]))
+    for path in paths[:2]:  # Only far larger rounds save sketches.
+        path.write_bytes(b"sketch")
+    paths += scratch.glob("**/finished-uploads/*")
+    assert sum(path.exists() for path in paths) == 6
+
+    run_command(cluster.admin_kit, "member", "erase", NAME, "--yes")
+    wait_until(lambda: not any(path.exists() for path in paths))
+    assert other_path.exists()
 
 
 def test_unknown_and_enrolled_members_are_not_erased(cluster):

@@ -5,6 +5,7 @@ from typing import Any
 from layerfair.admin import access
 from layerfair.admin.kits import check_member_exists, fetch_member_list
 from layerfair.admin.session import AdminSession
+from layerfair.client.errors import ApiError
 from layerfair.protocol.kit import validate_member_id
 
 _PATH = "/v1/admin/erasures"
@@ -19,9 +20,13 @@ def erase_member(session: AdminSession, member_id: str) -> dict[str, Any]:
     member_id, members = validate_member_id(member_id), fetch_member_list(session)
     erasure = next((e for e in fetch_erasures(session) if e["member_id"] == member_id), None)
     if erasure is None:
-        check_member_exists(member_id, members)
-        if members[member_id]["revoked_at"] is None:
+        if member_id in members and members[member_id]["revoked_at"] is None:
             access.revoke_member(session, members[member_id])
-        erasure = session.apply("POST", _PATH, {"member_id": member_id})
+        try:  # Only the servers know whether an unlisted ID was ever invited.
+            erasure = session.apply("POST", _PATH, {"member_id": member_id})
+        except ApiError as error:
+            if error.code == "not_found":
+                check_member_exists(member_id, members)
+            raise
     access.save_access_list(session)
     return dict(erasure)

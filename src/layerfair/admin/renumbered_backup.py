@@ -86,7 +86,7 @@ def _repeat_erasures(values: dict[str, bytes], access_list: AccessList) -> dict[
     listed_ids = {member.member_id for member in access_list.members}
     for member in list_records(build_snapshot(values), keys.MEMBERS, Member):
         if member.credential_hash in access_list.erased_hashes:
-            transaction = plan_erasure(build_snapshot(values), member).transaction
+            transaction = plan_erasure(build_snapshot(values), member.member_id).transaction
             kept = {key: value for key, value in values.items() if key not in transaction.deletes}
             values = {**kept, **transaction.puts}
         elif member.member_id not in listed_ids and member.revoked_at is None:

@@ -5,22 +5,22 @@ import time
 from dataclasses import replace
 
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.admin_actions.audit import Action, Change
+from layerfair.admin_actions.audit import Action, AuditEntry, Change
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import encode_retired_hashes
-from layerfair.rounds.erasures import Erasure, encode_erased_hashes
+from layerfair.rounds.erasures import ERASURE_RANGE, Erasure, encode_erased_hashes
 from layerfair.rounds.invitations import get_invitation_key
 from layerfair.rounds.models import MODEL_RANGE, get_record_key, list_model_records
-from layerfair.rounds.records import Identity, Member, find_record, get_revisions
+from layerfair.rounds.records import Identity, Member, find_record, get_revisions, list_records
 
 
-def plan_erasure(snapshot: Snapshot, member: Member) -> Change:
+def plan_erasure(snapshot: Snapshot, member_id: str) -> Change:
     """Delete the member from the lists from which later rounds and reports take IDs."""
-    member_id = member.member_id
+    member = find_record(snapshot, keys.build_key(keys.MEMBERS, member_id), Member)
     erasure = Erasure(f"erased-{secrets.token_hex(6)}", member_id, time.time())
-    credential_hashes = [member.credential_hash] + [
+    credential_hashes = ([member.credential_hash] if member else []) + [
         keys.parse_last_part(entry.key)
         for entry in snapshot.list(keys.RETIRED_HASHES)
         if entry.value and decode_json(Identity, entry.value).member_id == member_id
@@ -43,16 +43,29 @@ def plan_erasure(snapshot: Snapshot, member: Member) -> Change:
     return Change(transaction, {"member_ids": [erasure.pseudonym]})
 
 
+def _was_invited(snapshot: Snapshot, member_id: str) -> bool:
+    """The audit log also names an ID whose invitation a withdrawal or a restore has deleted."""
+    erasures = list_records(snapshot, keys.ERASURES, Erasure)
+    if any(member_id in (erasure.member_id, erasure.pseudonym) for erasure in erasures):
+        return False
+    return any(
+        entry.action == "member.invite" and member_id in entry.details["member_ids"]
+        for entry in list_records(snapshot, keys.AUDIT_ENTRIES, AuditEntry)
+    )
+
+
 def erase_member(member_id: str) -> Action:
     member_key = keys.build_key(keys.MEMBERS, member_id)
 
     def plan_change(snapshot: Snapshot) -> Change:
         # A refusal is stored for retries, so these do not name the member.
-        if (member := find_record(snapshot, member_key, Member)) is None:
+        member = find_record(snapshot, member_key, Member)
+        if member is None and not _was_invited(snapshot, member_id):
             raise RequestError("not_found", "there is no such member, or it is already erased")
-        if member.revoked_at is None:
+        if member and member.revoked_at is None:
             raise RequestError("conflict", "the member must be revoked before it is erased")
-        return plan_erasure(snapshot, member)
+        return plan_erasure(snapshot, member_id)
 
-    ranges = (member_key, keys.build_range(keys.RETIRED_HASHES), MODEL_RANGE)
+    retired_range, audit_range = map(keys.build_range, (keys.RETIRED_HASHES, keys.AUDIT_ENTRIES))
+    ranges = (member_key, retired_range, audit_range, MODEL_RANGE, ERASURE_RANGE)
     return Action("member.erase", member_id, ranges, plan_change)

@@ -17,8 +17,8 @@ from layerfair.cli.session_options import (
 _RECEIPT = """\
 Erasing {member_id}, whose pseudonym is {pseudonym}. Keep that only if you must identify it later.
 
-Deleted now: its access, its entry in the member list, its references, and its unpublished \
-statistics.
+Deleted now: its access, its entry in the member list, its invitation, its references, and its \
+unpublished statistics.
 Deleted with each model's next round: its pending and stored updates.
 Replaced by the pseudonym, once every model has archived the rounds that name it (about 40 \
 rounds): its ID in reports, receipts and the audit log. \

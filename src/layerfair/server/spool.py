@@ -26,6 +26,7 @@ from xxhash import xxh3_64
 from layerfair._support.device_reads import DAMAGE_ERRORS
 from layerfair._support.sockets import coalesce_reads
 from layerfair.errors import InvalidUpdateError, RequestError
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.uploads import PREFIX_DIGEST_HEADER
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS
 from layerfair.tensors.header import SafetensorsError
@@ -171,13 +172,23 @@ class Spool:
         self.received_size = stop
 
 
-def get_upload_path(directory: Path, member_id: str, upload_id: str) -> Path:
+def _hash_owner(model_name: str, member_id: str) -> str:
+    owner = member_id if model_name == DEFAULT_MODEL else f"{model_name}\0{member_id}"
+    return hashlib.sha256(owner.encode()).hexdigest()
+
+
+def delete_member_uploads(directory: Path, model_name: str, member_id: str) -> None:
+    for path in list(directory.glob(f"{_hash_owner(model_name, member_id)}.*")):
+        path.unlink(missing_ok=True)
+
+
+def get_upload_path(directory: Path, model_name: str, member_id: str, upload_id: str) -> Path:
     if not re.fullmatch(r"[A-Za-z0-9_-]{16,64}", upload_id):
         raise RequestError(
             "invalid_request",
             f"the upload ID must be 16 to 64 letters, digits, - or _, received {upload_id!r:.80}",
         )
-    return directory / f"{hashlib.sha256(member_id.encode()).hexdigest()}.{upload_id}"
+    return directory / f"{_hash_owner(model_name, member_id)}.{upload_id}"
 
 
 def get_upload_size(path: Path) -> int:

@@ -7,6 +7,7 @@ from contextlib import suppress
 from layerfair._support.concurrency import gather_or_cancel, get_seconds_until_tick, repeat_forever
 from layerfair._support.task_failures import TaskFailures
 from layerfair.compute.row_objects import get_row_encoding
+from layerfair.server.erased_files import ErasedFileDeleter
 from layerfair.server.model_group import ModelGroup
 from layerfair.server.node import Node
 from layerfair.server.spool import delete_expired_uploads, evict_partial_uploads
@@ -41,6 +42,7 @@ class StorageTasks:
         maintainer, track_task = self.maintainer, self.maintainer.task_failures.track_task
         steps = (
             self._delete_partial_uploads,
+            ErasedFileDeleter(self._node).follow_erasures,
             track_task("garbage collection", self._collect_garbage),
             track_task("verifying shards", self._verify_shards),
             track_task("scrubbing", self._scrub_if_due),

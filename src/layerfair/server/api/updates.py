@@ -11,7 +11,6 @@ from aiohttp.typedefs import Handler
 from layerfair._support.concurrency import PrioritySemaphore
 from layerfair.errors import RequestError
 from layerfair.protocol.evaluation import SAVED_HEADER
-from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.uploads import OFFSET_HEADER, PREFIX_DIGEST_HEADER
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import record_evaluation
@@ -72,8 +71,7 @@ def _parse_extent(request: web.Request) -> Extent:
 
 def _get_upload_path(request: web.Request, upload_id: str) -> Path:
     context, member_id = get_model_context(request), get_member_id(request)
-    owner = member_id if context.name == DEFAULT_MODEL else f"{context.name}\0{member_id}"
-    return get_upload_path(context.node.scratch.uploads, owner, upload_id)
+    return get_upload_path(context.node.scratch.uploads, context.name, member_id, upload_id)
 
 
 @routes.put(_UPDATE_PATH, name="confirming-update")
