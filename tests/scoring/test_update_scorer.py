@@ -149,6 +149,17 @@ def test_local_tensors_start_from_the_release_and_then_from_the_loop(cluster, tm
         update_scorer(*arguments, local_tensors=["2.*"])
 
 
+def test_model_with_tiny_probabilities_keeps_its_ranking(cluster, tmp_path):
+    model = nn.Sequential(create_model(TRUE_WEIGHT)[1], nn.Sigmoid())
+    nn.init.constant_(model[0].bias, -20.0)
+    kit, path = release_model(cluster, model), tmp_path / "scorer.onnx"
+    report = update_scorer(kit, model, path, TRAINING, VALIDATION, refit=False)
+    expected = VALIDATION[0] @ TRUE_WEIGHT - 20
+    assert report.score == pytest.approx(roc_auc_score(VALIDATION[1], expected), abs=1e-4)
+    logits = Scorer(path).score_rows(VALIDATION[0])["logits"]
+    np.testing.assert_allclose(logits[:, 1], expected, atol=1e-3)
+
+
 class NoisyModel(nn.Linear):
     def forward(self, features):
         return super().forward(features + 0.1 * torch.rand_like(features))

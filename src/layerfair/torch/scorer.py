@@ -253,6 +253,14 @@ def _decide_deployment(
     )
 
 
+def _translate_sigmoid(values: Any) -> Any:
+    """ONNX Runtime's Sigmoid has an absolute error of 1e-7, which changes a low logit."""
+    from onnxscript import opset18 as operators
+
+    one = operators.CastLike(1.0, values)
+    return operators.Reciprocal(operators.Add(one, operators.Exp(operators.Neg(values))))
+
+
 def _write_scorer(
     path: Path, fitted: FittedScorer, validation: LabeledRows, metadata: Mapping[str, str]
 ) -> None:
@@ -273,6 +281,7 @@ def _write_scorer(
                 input_names=validation.keywords or [f"input_{i}" for i in range(len(inputs))],
                 output_names=OUTPUT_NAMES if fitted.alerts else OUTPUT_NAMES[:-1],
                 dynamic_shapes=(shapes,),
+                custom_translation_table={torch.ops.aten.sigmoid.default: _translate_sigmoid},
                 dynamo=True,
                 verbose=False,
             )

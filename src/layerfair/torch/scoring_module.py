@@ -85,7 +85,7 @@ class ScoringModule(nn.Module):
         if self._kind == "softmax" and output.shape[1] > 1:
             output = output.clamp(min=limits.tiny).log()
         elif self._kind in ("sigmoid", "softmax"):
-            output = output.logit(limits.eps)
+            output = output.clamp(limits.tiny, 1 - limits.eps).logit()
         if output.shape[1] == 1:
             output = torch.cat([torch.zeros_like(output), output], dim=1)
         return output, captured[-1].float() if captured else torch.zeros_like(output[:, :1])
