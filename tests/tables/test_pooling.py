@@ -197,3 +197,5 @@ def test_mostly_empty_column_is_reported_unless_it_was_so_in_the_statistics(capl
     assert not caplog.records
     preprocessing.transform(create_table(100, amount=[1, *[None] * 99]))
     assert "column 'amount' has no number in 99 of its 100 rows" in caplog.text
+    preprocessing.transform(create_table(40, channel=["atm", "web.", "atm", "atm"] * 10))
+    assert "has ['web.'] instead of ['atm', 'web']" in caplog.text

@@ -32,6 +32,7 @@ def read_text(tmp_path, text, encoding="utf-8", **options):
         "sep=;\n" + PLAIN.replace(",", ";"),
         PLAIN.replace("3,", "\nid,amount,channel\n3,"),
         PLAIN.replace("\n", ",\n"),
+        PLAIN.replace("web", "web\0"),
     ],
 )
 def test_spellings_of_a_csv_file_give_the_same_table(tmp_path, text):
@@ -99,6 +100,7 @@ def test_preprocessing_matches_a_category_in_another_case_unless_that_is_ambiguo
     preprocessing = Preprocessing(standardizations={}, vocabularies={"code": ["AB", "ab", "Web"]})
     features = preprocessing.transform(pd.DataFrame({"code": ["WEB", "web", "AB", "ab", "Ab"]}))
     assert features.tolist() == [[0, 0, 1], [0, 0, 1], [1, 0, 0], [0, 1, 0], [0, 0, 0]]
+    assert preprocessing.transform(pd.DataFrame({"code": ["\uff57eb"]})).tolist() == [[0, 0, 1]]
 
 
 def test_preprocessing_standardizes_and_encodes_in_a_fixed_order():

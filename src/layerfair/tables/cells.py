@@ -80,7 +80,7 @@ def parse_numbers(
 
 def _format_category(cell: object) -> str:
     """Write 5411.0 as 5411, since pandas converts integers to floats if one is missing."""
-    text = " ".join(unicodedata.normalize("NFC", str(cell)).split())
+    text = " ".join(unicodedata.normalize("NFC", str(cell)).rstrip("\0").split())
     if text.lower() in ("true", "false"):  # Excel, Python and databases differ in their case.
         return text.lower()
     return match[1] if (match := _INTEGER_AS_FLOAT.fullmatch(text)) else text

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import unicodedata
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from typing import Annotated, Any, Literal, Self
@@ -25,7 +26,7 @@ logger = logging.getLogger("layerfair.client")
 # independent, so a share counts as at least the minimum, with which that takes 10 rows.
 _MAX_EMPTY_PROBABILITY = 1e-6
 _MIN_UNKNOWN_SHARE = 0.25
-_WARNING_EXCESS_SHARE = 0.5
+_WARNING_EXCESS_SHARE = 0.1
 
 
 class Standardization(Document):
@@ -33,11 +34,16 @@ class Standardization(Document):
     scale: Annotated[float, Field(gt=0)]
 
 
+def _fold_category(category: str) -> str:
+    """Ignore the case and the width of letters."""
+    return unicodedata.normalize("NFKC", category).casefold()
+
+
 def _match_categories(categories: Iterable[str], vocabulary: Sequence[str]) -> dict[str, int]:
     """Return the index of each category's equal entry, or else of its only one in another case."""
-    counts = Counter(map(str.casefold, vocabulary))
-    folded = {c.casefold(): i for i, c in enumerate(vocabulary) if counts[c.casefold()] == 1}
-    matches = {c: folded[c.casefold()] for c in categories if c.casefold() in folded}
+    counts = Counter(entries := list(map(_fold_category, vocabulary)))
+    folded = {entry: index for index, entry in enumerate(entries) if counts[entry] == 1}
+    matches = {c: folded[key] for c in categories if (key := _fold_category(c)) in folded}
     return matches | {category: index for index, category in enumerate(vocabulary)}
 
 
@@ -134,9 +140,9 @@ class Preprocessing(Document):
         is_lost = (
             not known_count and max(share, _MIN_UNKNOWN_SHARE) ** row_count < _MAX_EMPTY_PROBABILITY
         )
-        if not is_lost and (
-            row_count < 2 or 1 - known_count / row_count <= share + _WARNING_EXCESS_SHARE
-        ):
+        deviation = math.sqrt(row_count * share * (1 - share))
+        max_unknown_count = max(1, row_count * (share + _WARNING_EXCESS_SHARE) + 3 * deviation)
+        if not is_lost and row_count - known_count <= max_unknown_count:
             return
         kind, examples = "number", ""
         if vocabulary := self.vocabularies.get(name):
