@@ -1,4 +1,4 @@
-"""Measures what a member's scorer gains over the release and its own model, on real tasks' test rows.
+"""Measures what a member's scorer gains over the release and its own model, on real test rows.
 
     python benchmarks/scorers.py --cache /tmp/scorers --seeds 4100 4101 4102
 

@@ -8,7 +8,7 @@ from contextlib import ExitStack
 from urllib.parse import quote
 
 import pytest
-from support.backups import restore_cluster
+from support.backups import rehearse_restore, restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
 from support.moves import finish_move, prepare_move
@@ -224,3 +224,7 @@ def test_new_id_must_differ_from_the_others_in_more_than_case(cluster, tmp_path)
     run_command(kit, "member", "add", "Member-001")
     run_command(kit, "member", "add", "member-001")
     run_command(kit, "member", "rotate", "Member-001")
+    run_command(kit, "backup", "create", backup := tmp_path / "backup")
+    with rehearse_restore(cluster, backup, tmp_path / "rehearsal") as rehearsal:
+        listed = run_command(rehearsal.admin_kit, "member", "list").split()
+    assert {"member-001", "Member-001"} <= set(listed)

@@ -218,7 +218,6 @@ def write_deployment(deployment: Deployment, plan: DeploymentPlan) -> None:
     member_ids = [validate_member_id(member_id) for member_id in plan.member_ids]
     if duplicates := [member_id for member_id, count in Counter(member_ids).items() if count > 1]:
         raise ConfigurationError(f"member ID {duplicates[0]!r} is listed more than once")
-    check_distinct_ids(member_ids)
     configs = _write_servers(deployment, plan)
     authority = create_authority(deployment.authority_directory)
     server_urls = [server.url for server in plan.servers]
@@ -315,6 +314,7 @@ def stage_deployment(deployment: Deployment) -> Iterator[Deployment]:
 def provision_deployment(directory: Path, plan: DeploymentPlan) -> Deployment:
     """Write a new deployment. On an error nothing is left behind, and nothing is overwritten."""
     deployment = Deployment(directory.absolute())
+    check_distinct_ids(map(validate_member_id, plan.member_ids))
     with stage_deployment(deployment) as staged:
         write_deployment(staged, plan)
     return deployment

@@ -257,7 +257,7 @@ def _translate_sigmoid(values: Any) -> Any:
     """ONNX Runtime's Sigmoid has an absolute error of 1e-7, which changes a low logit."""
     from onnxscript import opset18 as operators
 
-    one = operators.CastLike(1.0, values)
+    one = operators.CastLike(operators.Constant(value_float=1.0), values)
     return operators.Reciprocal(operators.Add(one, operators.Exp(operators.Neg(values))))
 
 
