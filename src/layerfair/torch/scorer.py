@@ -255,9 +255,10 @@ def _decide_deployment(
 
 def _translate_sigmoid(values: Any) -> Any:
     """ONNX Runtime's Sigmoid has an absolute error of 1e-7, which changes a low logit."""
-    from onnxscript import opset18 as operators
+    from onnxscript import opset18
 
-    one = operators.CastLike(operators.Constant(value_float=1.0), values)
+    operators: Any = opset18  # Its annotations describe scripts, not a traced function.
+    one = operators.CastLike(1.0, values)
     return operators.Reciprocal(operators.Add(one, operators.Exp(operators.Neg(values))))
 
 
