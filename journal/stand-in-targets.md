@@ -15,7 +15,7 @@ and one member could plant a behaviour without attending. Running the release al
 | The worker verifies the outputs | Not built. The servers keep only the current release, and members send just before it is replaced. Each unverified reference would pin a model, and GPUs would need a tolerance. |
 | **The worker computes and stores them** | Chosen. It deleted the member's forward pass, and its protocol between the ranks. |
 
-The price is that a worker which first runs long after a departure preserves a later release. Targets are dropped when a similar member attends,
+The price is that a worker which first runs long after a departure preserves a later release. Targets are dropped when similar members attend,
 so a member that left early cannot hold a group to an early release.
 
 ## False inputs
@@ -64,14 +64,18 @@ On 12 other seeds, the mean fall was 1.0 both before and after, and it exceeded 
 | The clipped part of its length as priority, within that bound | 4.4 | No |
 | The targets' logits scaled to the model's | 5.2 | No |
 | No divergence on rows whose predicted class has gained probability | 2.8 | No. A rare class's scores under 0.5 would be free to fall. |
-| **That, only where the class is likelier than in the mean row** | 2.9 | Yes |
+| **That, only where the class is likelier than in the mean row** | 2.9 | At first |
 
 **The last was chosen because it makes that test pass on its one seed. No other seed supports it.** A review ran the test's 400 rounds on the unused seeds
 23000 to 23011, with and without the rule, at commit f5af1761. It changed the fall by +0.03 ± 0.04 points, from a mean of 1.04, and the final worst 10% by -0.07 ± 0.07.
-It never reduced a fall by more than 0.12. The rule stays because it does no measurable harm, and the test's seed falls by 5.0 without it.
-That test therefore shows only that one run has not regressed, and not that every fall is under 4.
+It never reduced a fall by more than 0.12. Commit 2e1e9df9 therefore removed the rule.
 
-The test repeats exactly on one CPU, also with another hash seed. With OpenBLAS's Haswell, Sandybridge and Nehalem kernels, its fall is 2.9, 2.7 and 2.8. AVX-512 was not run.
+The test now bounds the mean fall on seeds 9009 to 9012 by 3 points. The seeds and the bound were fixed before the last three seeds ran.
+The falls are 5.0, 0.8, 0.0 and 0.0, with a mean of 1.4. Without references, they are 16.1, 4.3, 0.2 and 1.9, with a mean of 5.6, and the test fails.
+
+At commit 50ab2be3, the mean fall on the 30 seeds 23000 to 23011 and 14010 to 14027 is 1.3 points. It exceeds 4 on two: 8.7 on 14018, and 6.7 on 14026.
+The limit of 4 for each run remains as an expected failure, on those two and on 9009. Seed 9009 alone would make it depend on the CPU: with OpenBLAS's
+Haswell, SkylakeX, Nehalem and Sandybridge kernels, it falls by 5.0, 5.2, 5.0 and 2.9. The other two vary by under 0.2.
 
 ## Labels that change for everybody
 

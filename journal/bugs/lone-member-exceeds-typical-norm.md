@@ -13,5 +13,9 @@
   - Allowing that mean times the member's priority gives the late member -5.0 ± 3.9, and -37 on one seed. A false loss still gets 25 typical
     norms, and the late member's share of the mean shrinks as members are added.
   - Bounding only a member whose loss is within 20% of the median costs the late member nothing, but does not bound one that has or claims a higher loss.
+- **`min_updates` is no remedy.** In the test's setting, where the other members repeat their updates, the longest step is 128 typical norms with one other member
+  in the round, 261 with nine, and 182 with all 100. The member's norm sets the limit in any round, and more live updates allow up to three times that limit.
+- **Considered, and not built:** long steps for a lone member only after it has attended a round with others. That would pass the test, but one such round would
+  lift the limit, and an honest member that always attends alone would never learn.
 - **Test:** `test_lone_member_moves_a_converged_model_by_the_typical_norm` in
   `tests/known_issues/test_open_policy_bugs.py`, an expected failure.

@@ -10,6 +10,9 @@ from support.member_rounds import run_round
 from support.tiny_scenario import simulate_tiny_scenario
 
 from layerfair import FairAggregator
+from layerfair.protocol.stand_in import StandInRequest
+from layerfair.tensors.reference_file import build_reference
+from layerfair.tensors.stand_in_selection import select_members
 
 
 @mark_known_issue("`harmed_round_count` falls only after a step that the member favours")
@@ -81,8 +84,22 @@ def test_layer_with_nearly_opposite_updates_takes_their_common_direction():
     check_promise(compute_step(0.003).any(), "the step is zero, but cosine 0.003 is feasible")
 
 
-@mark_known_issue("a group that leaves early gets the targets of a release that serves it poorly")
+@mark_known_issue("a stand-in preserves only the release at the start of an absence")
 @pytest.mark.slow
-def test_release_falls_by_at_most_four_points_despite_an_early_departure():
-    fall = measure_release_fall(9009)
-    check_promise(fall <= 0.04, f"the release's worst 10% fell by {100 * fall:.1f} points")
+def test_release_falls_by_at_most_four_points_in_every_run():
+    # The first seed's fall depends on the BLAS kernel.
+    for seed in (9009, 14018, 14026):
+        fall = measure_release_fall(seed)
+        check_promise(fall <= 0.04, f"the worst 10% fell by {100 * fall:.1f} points on seed {seed}")
+
+
+@mark_known_issue("nothing verifies a reference, and two similar members end a stand-in")
+def test_two_imitators_of_forty_members_do_not_cancel_a_stand_in():
+    rows = np.random.default_rng(0).standard_normal((500, 12))
+    city, rural = (build_reference({"x": rows + mean}, "logits") for mean in (0, 1))
+    references = {f"city-{index}": city for index in range(39)}
+    request = StandInRequest(5, {"rural": 1.0}, tuple(references), max_outlier_count=2)
+    references |= {"rural": rural, "city-0": rural}
+    assert select_members(request, references) == ["rural"]
+    references["city-1"] = rural
+    check_promise(select_members(request, references) == ["rural"], "it has no stand-in")
