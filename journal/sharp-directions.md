@@ -68,9 +68,45 @@ Sixteen runs of the synthetic task, with 384 features, 2 to 6 members, and sever
 | Always W | 0 | 6 | 0.33 |
 
 Large rises follow updates with c of 0.4 to 0.55 and no rebound, which are also typical of `bookings`. So no threshold on these three
-measurements separates them. A rule with state between rounds was not tried.
+measurements separates them.
 
 The cost in `flights-optimizers` may be noise. In the first 30 rounds of one run, the rule reduced the gradient's factor below 0.9 in 6 of 130 AdamW updates, to 0.79 on average.
+
+## Rules that use the loss (not adopted)
+
+These are prototypes around the product's recorder. In the **self-test**, a member evaluates the base plus its update, and sends W if that loss exceeds
+1.2 times the highest of its first loss, the base's and that of the base plus W. Cells count runs of 16 variants of the synthetic task, over 11 versions, with one seed each.
+The first set has 384 features and chose the rule. The second has 768 features, a narrower layer and fewer members, and chose nothing.
+
+| Rule | Loss exceeds 1.5 times the first | Ends below 90% | Second set: exceeds | Ends below |
+|---|---|---|---|---|
+| The adopted one | 9 | 10 | 9 | 12 |
+| Always W | 0 | 3 | 0 | 4 |
+| W for good, once the member's loss has been 1.1 times its first | 7 | 6 | | |
+| The same at 1.5 | 9 | 6 | | |
+| The self-test, in each round anew | 7 | 5 | | |
+| W for good after one failed self-test | 2 | 2 | | |
+| The same at 2 instead of 1.2 | 6 | 6 | | |
+| **At 1.2, and only for an output change above 1** | 3 | 2 | 1 | 6 |
+| The same above 1.5 | 5 | 4 | | |
+| The same above 2.5 | 6 | 9 | | |
+
+Paired changes of the worst 10% with the bold rule, on seeds from 14001:
+
+| Task | Seeds | Members that switched to W | Release | Latest |
+|---|---|---|---|---|
+| `wabash-adamw` | 2 | 1% | +0.7 ± 0.3 | +0.6 ± 0.7 |
+| The same, for any output change | 2 | 31% | -3.2 ± 0.7 | -7.8 ± 0.1 |
+| `bookings` | 8 | 5% | +1.2 ± 2.5 | -2.9 ± 2.5 |
+| `flights-optimizers` | 12 | 22% | -2.3 ± 2.5 | **-7.6 ± 2.5** |
+
+The bold rule removes most overshoots, and is the best lead so far. It was not adopted, for three reasons:
+
+- It costs `flights-optimizers` more than noise. A switch that expires after some rounds might cost less, and was not tried.
+- `record_update` has no loss to evaluate, so only the member loops could apply it, at the price of one or two more evaluations in each round.
+- With differential privacy, the choice between G and W would depend on the validation rows.
+
+**A wrong guess:** that the shared version's loss would be a sufficient trigger. It rises only after the step that overshoots.
 
 ## Earlier options
 
