@@ -12,7 +12,7 @@ import statistics
 import tempfile
 import time
 from collections import Counter
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -20,6 +20,7 @@ import numpy as np
 from round_support.workload import Workload
 
 from layerfair import Client, Evaluation
+from layerfair.client.errors import EvaluationWindowClosedError
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 from layerfair.simulation.attendance import Attendance, Outage
@@ -52,7 +53,9 @@ class Member:
     def compare_candidate(self):
         if candidate := self.client.fetch_candidate():
             worse = candidate.release and Evaluation(0.6, 0.8, 5000)
-            self.client.submit_candidate_evaluation(candidate, Evaluation(0.5, 0.9, 5000), worse)
+            better = Evaluation(0.5, 0.9, 5000)
+            with suppress(EvaluationWindowClosedError):  # It may be decided after the download.
+                self.client.submit_candidate_evaluation(candidate, better, worse)
 
     def get_added_share(self):
         return self.byte_counts.total() / self.byte_counts["version"] - 1

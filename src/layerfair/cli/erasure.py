@@ -20,7 +20,7 @@ Erasing {member_id}, whose pseudonym is {pseudonym}. Keep that only if you must 
 Deleted now: its access, its entry in the member list, its invitation, its references, and its \
 unpublished statistics.
 Deleted with each model's next round: its pending and stored updates.
-Replaced by the pseudonym, once every model has archived the rounds that name it (about 40 \
+Replaced by the pseudonym, once every model has archived the rounds that name it (40 to 50 \
 rounds): its ID in reports, receipts and the audit log. \
 `layerfair member erasures` shows the progress.
 
