@@ -36,6 +36,7 @@ _MAX_STREAMING_SECONDS = 200.0
 # A queued upload is read a little this often. A sender whose window stays closed backs off
 # exponentially, and would resume long after its turn has come.
 _QUEUED_READ_INTERVAL_SECONDS = 2.0
+_FLOAT32_BYTES = 4
 
 
 async def ensure_disk_space(node: Node, size: int) -> None:
@@ -94,7 +95,7 @@ class UpdateStream:
         for index, tiles in enumerate(batches):
             await spool.receive_until(self.file.get_required_size(tiles))
             with unlock_receive_buffer(spool.connection):
-                async with self._acquire_slot(tiles):
+                async with self._acquire_slot(context.schema, tiles):
                     content = await asyncio.to_thread(self._read_tiles, tiles, content_hash)
                     while writer and (next_index := writer.select_next_batch()) <= index:
                         await writer.write_batch(
@@ -110,12 +111,15 @@ class UpdateStream:
         await spool.verify_content()
         return finish_content_hash(content_hash)
 
-    def _acquire_slot(self, tiles: range) -> AbstractAsyncContextManager[None]:
+    def _acquire_slot(self, schema: ModelSchema, tiles: range) -> AbstractAsyncContextManager[None]:
         # A member that has sent its last byte waits for the receipt, so its upload goes on.
         if tiles.start and self.spool.received_size == self.spool.total_size:
             return nullcontext()
-        priority, on_wait = -tiles.stop * self.file.tile_size, self.spool.receive_buffered
-        return self.slots.acquire(priority, on_wait, _QUEUED_READ_INTERVAL_SECONDS)
+        # By progress alone, a small model's upload would wait for a large model's whole burst.
+        priority = _FLOAT32_BYTES * schema.coordinate_count - tiles.stop * self.file.tile_size
+        return self.slots.acquire(
+            priority, self.spool.receive_buffered, _QUEUED_READ_INTERVAL_SECONDS
+        )
 
     def _read_tiles(self, tiles: range, content_hash: blake3 | None = None) -> memoryview:
         """Return validated bytes of the stored object, from the part that has been received."""
