@@ -118,3 +118,22 @@ weights change by very different amounts.
 
 In every tenth round, a float64 computation measures each layer's step against the live updates. With the
 defaults, the lowest cosine was -7e-8 with a decoded update, and -0.18 with an update before its rounding.
+
+## Accuracy of 0.5.0
+
+At 50ab2be, on the nine cheapest tasks and seeds 13500-13504, with every trainable tensor quantized. Only `small` changes beyond noise, which one of nine tasks may do by chance.
+
+| int4/int4 | Pairs | Worst 10%, float32 | Change | Change of the mean | Step bits | Exact | Sketched | Lowest cosine | With unrounded updates |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `stops` | 5 | 52.8 | +0.11 ± 1.19 | -0.07 ± 0.41 | 10.6 | 0.0% | 0% | 4e-05 | -0.11 |
+| `fraud` | 5 | 83.0 | -0.03 ± 0.73 | -0.00 ± 0.10 | 12.0 | 0.0% | 0% | 3e-05 | -0.09 |
+| `wrong-labels` | 5 | 80.6 | +0.08 ± 0.70 | -0.05 ± 0.23 | 12.0 | 0.0% | 0% | 3e-05 | -0.09 |
+| `digits` | 5 | 92.9 | -0.38 ± 0.32 | -0.10 ± 0.20 | 8.5 | 0.0% | 0% | 5e-05 | -0.05 |
+| `small` | 5 | 83.3 | -0.99 ± 0.25 | +0.16 ± 0.57 | 12.0 | 0.0% | 0% | 6e-05 | -0.08 |
+| `multiclass` | 5 | 55.5 | -0.28 ± 1.03 | -0.17 ± 0.17 | 9.1 | 0.0% | 0% | 5e-05 | -0.05 |
+| `wages` | 5 | 62.7 | +1.63 ± 1.90 | +0.44 ± 0.73 | 10.1 | 0.0% | 0% | 7e-06 | -0.09 |
+| `flights` | 5 | 53.9 | -1.25 ± 6.71 | -1.01 ± 2.45 | 9.0 | 0.0% | 0% | 6e-05 | -0.10 |
+| `bookings` | 5 | 76.6 | +1.38 ± 3.41 | +0.29 ± 0.60 | 10.1 | 0.0% | 0% | 4e-05 | -0.12 |
+| Average of real tasks | 20 | 61.5 | +0.47 ± 1.67 | -0.09 ± 0.60 | 9.8 | 0.0% | 0% | 7e-06 | -0.12 |
+| Average of the others | 25 | 79.1 | -0.32 ± 0.23 | -0.03 ± 0.11 | 9.8 | 0.0% | 0% | 3e-05 | -0.09 |
+| Average | 45 | 71.3 | +0.03 ± 0.75 | -0.06 ± 0.27 | 9.8 | 0.0% | 0% | 7e-06 | -0.12 |
