@@ -36,6 +36,14 @@ A 100 MB model was not run.
 The changes were not measured one by one. An earlier test, whose resets arrived through a router and with offloaded segments,
 saw uploads change servers after a reset. This benchmark does not reproduce that, so only a unit test covers the longer grace.
 
+### On an idle machine
+
+Three runs of 50ab2be on 4 cores, with `--repeats 1 --timeout 235 --round-seconds 30`. At 2 Mbit/s, every ratio was 1.05 or 1.06, with 3 or 4 faults for each member
+and without faults, and all 18 updates of the members with faults committed.
+
+The cases at 1 Mbit/s measure nothing with those options. A download and an upload take over 200 s, which exceeds `max_staleness` of 6 such rounds, so no update was acknowledged.
+Their download ratios (1.25-1.26 with resets, 1.19 with drops, 1.02 with restarts) would also count a download that the timeout interrupted.
+
 ## Downloads
 
 | Question | Chosen | Not chosen |

@@ -87,3 +87,35 @@ probably because every read is now a Raft entry. Steps stay, since they halve th
 its own machine spends only milliseconds on them.
 
 `FairAggregator` with 100 updates of 100 MB is a tie: 4.4-4.7 s against 4.5-5.0 s.
+
+## 0.4.0 (cd14299) against 0.5.0 (3293254)
+
+Three alternating runs on 8 cores of an otherwise idle VM, with the commands of [Performance](../docs/performance.md#one-machine). All 18 models of layerfair,
+and Flower's last model of each run, matched their float64 references. Rounds 1, 2 and 3:
+
+| System | First run | Second | Third |
+|---|---|---|---|
+| Flower 1.42 (s) | 36.2, 35.8, 25.9 | 26.4, 22.1, 20.8 | 26.6, 23.1, 20.4 |
+| cd14299 (s) | 6.53, 3.20, 3.18 | 4.19, 3.41, 3.43 | 4.10, 3.32, 3.33 |
+| 3293254 (s) | 3.63, 3.09, 3.33 | 3.20, 2.98, 3.23 | 4.21, 3.51, 3.11 |
+| cd14299, servers' core-s | 28.5, 15.1, 15.5 | 18.4, 16.2, 16.0 | 18.2, 15.5, 14.8 |
+| 3293254, servers' core-s | 15.4, 13.6, 15.0 | 13.4, 12.8, 14.3 | 17.9, 15.4, 13.4 |
+
+The third rounds are a tie: 6.4 times Flower's speed against 6.2, where the target was 15. That target needs 1.4 s, which is near the roofline.
+Both releases are slower than 0.3.0 was on the same kind of machine: 2.66-2.90 s, with 10-12 core-s, or 8.5 times Flower's speed. That release was not run again.
+
+The secondary figures were repeated for 3293254 only. Several are worse than those of 0.3.0, which are from another day and did not alternate with them.
+
+| Measurement | 0.3.0 | 3293254, three runs |
+|---|---|---|
+| Third round of 600 members and 50,000 parameters (s) | 5.8-7.5 | 8.49, 8.00, 8.40 |
+| CPU of an upload, second and third burst (ms) | 150-250 | 253, 235; 213, 197; 235, 224 |
+| Cores of an idle server, alone | 0.012-0.015 | 0.030, 0.031, 0.029 |
+| Among 3 | 0.027-0.038 | 0.053, 0.048, 0.049 |
+| Among 9 | 0.042-0.058 | 0.058, 0.062, 0.061 |
+| Among 3, with waiting members | 0.038-0.049 | 0.055, 0.061, 0.061 |
+| Close to download with 4 members, without candidates (s) | 0.86-0.93 | 1.01, 0.99, 1.01 |
+| With candidates (s) | 0.86-0.95 | 0.95, 0.99, 0.98 |
+| Start of a restored server with 1,000 rounds (s) | | 30.6, 26.3, 30.7 |
+
+The phases `probing` and `polling` of `idle.py` did not finish within these runs' timeout.

@@ -1,7 +1,12 @@
 # What a server that returns during a round costs
 
-In 0.3.0, it [turned 6 s into 69 s or more](bugs/returning-server-slows-round.md). [Performance](../docs/performance.md#a-server-that-returns)
-has the command. Each row is one run, on 14 of a VM's 32 cores, and all models were verified. Times are seconds after the close.
+In 0.3.0, it [turned 6 s into 69 s or more](bugs/returning-server-slows-round.md).
+Each row is one run, on 14 of a VM's 32 cores, and all models were verified. Times are seconds after the close.
+
+```sh
+python benchmarks/round.py local --servers 5 --members 600 --live 400 --rounds 2 --downloads headers --observer \
+    --processes 12 --transfers 4 --kill-round 2 --kill-delay 3 --restart-seconds 0
+```
 
 Series A ran 2191c2c, and C d9c3d22, with other work on the other cores. Series B ran the servers of 2191c2c and shared its cores, at a load
 average over 100, so C repeated it.

@@ -66,6 +66,32 @@ off, and 12 s with a probe every 15 s. After the other faults, it took 3 to 5 s.
 
 The counts were 0 also in the first round, and in three rounds without a delay. 40 ms was not run.
 
+### On an idle machine
+
+Three runs of 50ab2be on an otherwise idle 32-core VM. Five clusters ran at once on disjoint cores and one disk: `three_sites.py --round-trips 0 40 80` on 7 cores,
+`three_sites.py --round-trips 0 80 --link-mbit 200 --rounds 2` on 5, `slow_server.py --seconds 16` twice on 8 each, and `member_links.py`. Every record check passed.
+Mean round / 99th percentile of the acknowledgement, in seconds, with the onset in parentheses. A phase has 10 to 70 acknowledgements, so that percentile is nearly the maximum.
+
+| Condition | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| No delay | 3.07/0.23 (3.05/0.28) | 2.77/0.27 (2.77/0.24) | 3.08/0.29 (3.07/0.32) |
+| 40 ms | 5.56/0.57 (5.94/0.63) | 5.38/0.55 (5.78/0.57) | 5.32/0.52 (5.70/0.66) |
+| 80 ms | 9.99/1.61 (12.29/0.96) | 9.22/1.03 (8.97/0.94) | 8.30/0.92 (8.20/0.90) |
+| 200 Mbit/s | 16.71/5.21 (13.12/5.58) | 12.28/4.69 (13.40/6.27) | 14.52/6.38 (14.03/5.71) |
+| 200 Mbit/s, 80 ms | 17.28/6.43 (22.84/8.26) | 16.29/5.42 (19.15/5.26) | 17.12/5.95 (17.62/5.08) |
+| Off, first cluster | 2.50/0.21 (2.89/0.30) | 2.47/0.25 (2.55/0.28) | 2.58/0.24 (3.14/0.38) |
+| 10% CPU | 2.70/0.62 (7.61/2.89) | 2.76/0.28 (3.99/0.85) | 2.77/0.29 (4.20/0.52) |
+| 100 Mbit/s | 2.62/0.25 (15.43/2.24) | 2.71/0.29 (7.54/1.40) | 2.89/0.25 (7.88/1.50) |
+| Off, second cluster | 2.40/0.23 (2.84/0.25) | 2.42/0.24 (2.57/0.21) | 2.71/0.28 (3.12/0.30) |
+| 5% loss | 8.34/1.18 (5.65/2.22) | 2.68/0.31 (4.18/2.31) | 2.95/0.32 (8.90/3.13) |
+| fsync +80 ms | 2.32/0.23 (3.92/0.64) | 2.48/0.22 (4.39/0.49) | 2.60/0.35 (5.09/0.43) |
+
+The 18 healthy controls took 2.18-2.75 s a round. The coordinator and etcd's leader never changed. Members' requests failed only when a server was killed.
+
+The goal of 1.25 holds for the round in 11 of 12 cases, and for the acknowledgements in 9. In run 1 with packet loss, the status named the server throughout, but the median from close to
+download was 5.9 s against 1.4 s. The cause was not investigated. In the onset of 80 ms in run 1, two servers reported `slow_network` for one status sample each.
+The server with 10% of its CPU time also alternated between `slow_cpu` alone and with `metadata_unavailable`. A slow coordinator and starved servers were not run.
+
 ### False verdicts
 
 A verdict needs a score of 8. In about 22,000 probes of other tests' clusters, of the three sites and of starved servers, the highest
