@@ -1,4 +1,357 @@
-# Policy version 6 against release 0.3.0
+# Paired comparisons of releases
+
+## Release 0.5.0 against 0.4.0
+
+The policy of commit 50ab2be3 and release 0.4.0 (cd14299) each ran the tasks of `benchmarks/fairness.py` and `benchmarks/absence.py` on the unused seeds
+13500-13504, in one process, with the default settings and encodings. Each run is `run_task` in that commit's source; 0.4.0 ran today's absence tasks.
+The baselines ran on 3293254b. The policy was fixed before any of its results on these seeds was read, and nothing was tuned.
+
+| Goal | Result | Met |
+| --- | --- | --- |
+| An absent group loses at most 2 points on stationary data | 0.1-0.4 in the three held-out tasks, and 1.0-2.3 in four others | In 6 of 7 tasks |
+| It loses at most 5 under drift | 0.7-7.6 in the four held-out tasks, and 0.9-8.0 in seven others | **In 5 of 11,** and 1 of the 4 held out |
+| The present members stay within 3 points of FedAvg | From 0.2 below to 7.8 above | Yes |
+| The median share of the gap closed is 85% | 76%, against 78% for 0.4.0 on these seeds | **No** |
+| `wabash-adamw` reaches 84 | 75.7 ± 4.1, against 77.3 ± 2.6 | **No** |
+| The release trails by at most 2 points after a shift | 0.5-2.8, against 5.5-39.8 | In 4 of 6 tasks |
+| No task falls beyond noise | The worst 10% fall in [four tasks](#tasks-that-are-lower-than-in-040) | **No** |
+
+So 0.5.0 protects absent groups and follows shifts, but at the end of an ordinary run its worst 10% are no better off than in 0.4.0.
+
+**Not run,** for lack of CPU time: `large`, the runs through servers, the tuned baselines, and `wabash-short` with the attacks negate, scale, inflate-negate, late-invert, late-negate, late-scale, and `wabash-adamw` with the attacks negate, scale, inflate-negate, late-invert, late-negate, late-scale.
+
+Changes are paired, in points, ± the standard error. Bold marks one outside the 95% interval of a paired t-test. Of the 512 changes in the
+[full tables](#all-changes-against-040), 12 are below it and 21 above. Chance gives up to 13 on each side, and this test misses a large change on one seed.
+
+| Mean over | Release: worst 10% | Release: mean | Latest: worst 10% | Latest: mean |
+| --- | --- | --- | --- | --- |
+| Tasks (32) | -0.2 ± 0.3 | -0.1 ± 0.0 | +0.5 ± 0.3 | **+0.2 ± 0.0** |
+| Late members (6) | -0.5 ± 0.8 | -0.0 ± 0.1 | +0.5 ± 0.2 | -0.0 ± 0.1 |
+| Shifts (6) | **+9.2 ± 1.8** | **+15.0 ± 0.9** | **-2.9 ± 0.5** | **-1.0 ± 0.3** |
+| Attacks (78) | -0.2 ± 0.2 | +0.0 ± 0.0 | -0.1 ± 0.1 | -0.0 ± 0.0 |
+
+### Absent groups
+
+[Loss, Lowest and Present](long-absence-designs.md#problem-and-tasks) are defined with the tasks. "Tuning" has the tasks that were used during the design.
+
+| Held out | Loss in 0.4.0 | Loss | Worst seed | Lowest | Against 0.4.0 | Pooled | Present | Against 0.4.0 | Against FedAvg |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `five-percent-1150-adamw` | 15.6 | 0.2 ± 0.1 | 0.5 | 82.2 | **+6.5 ± 0.8** | 86.1 | 93.3 | -0.3 ± 0.1 | +4.1 ± 0.4 |
+| `multiclass-430` | 19.1 | 0.4 ± 0.2 | 1.2 | 66.0 | **+13.5 ± 3.7** | 76.0 | 83.3 | -0.8 ± 0.3 | +2.1 ± 0.3 |
+| `diamonds-1150` | 8.3 | 0.1 ± 0.1 | 0.3 | 84.0 | **+5.2 ± 1.5** | 84.7 | 89.9 | **-0.1 ± 0.0** | +0.3 ± 0.1 |
+| `multiclass-drift-150` | 32.1 | 0.7 ± 0.4 | 1.9 | 64.6 | **+24.6 ± 4.0** | 74.9 | 80.0 | **-0.7 ± 0.1** | +2.4 ± 0.6 |
+| `five-percent-drift-430` | 34.1 | 7.6 ± 4.7 | 23.9 | 79.2 | **+11.4 ± 1.9** | 84.8 | 90.9 | **-0.4 ± 0.1** | +5.4 ± 0.3 |
+| `diamonds-drift-430-adamw` | 46.0 | 5.6 ± 1.2 | 9.3 | 79.7 | **+38.0 ± 7.2** | 83.0 | 88.0 | **-0.5 ± 0.1** | +3.8 ± 0.3 |
+| `drift-1150-adamw` | 41.0 | 5.9 ± 1.4 | 9.3 | 75.4 | **+32.2 ± 2.6** | 82.9 | 90.4 | **-0.8 ± 0.1** | +2.2 ± 0.3 |
+| `shared-pattern-430-adamw` | 16.7 | 11.2 ± 2.0 | 17.2 | 76.3 | +6.1 ± 3.1 | 86.9 | 94.8 | -0.4 ± 0.2 | +1.7 ± 0.2 |
+
+| Tuning | Loss in 0.4.0 | Loss | Worst seed | Lowest | Against 0.4.0 | Pooled | Present | Against 0.4.0 | Against FedAvg |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `stationary-430` | 13.8 | 1.0 ± 0.3 | 2.0 | 81.8 | +10.7 ± 4.2 | 87.0 | 92.1 | -0.1 ± 0.3 | +4.4 ± 0.5 |
+| `flights-430-adamw` | 16.9 | 2.3 ± 1.8 | 9.5 | 50.6 | +4.1 ± 3.5 | 78.2 | 72.2 | -0.6 ± 0.4 | +7.1 ± 1.0 |
+| `drift-150-adamw` | 25.1 | 3.4 ± 1.8 | 10.6 | 76.9 | **+17.0 ± 2.6** | 85.3 | 89.3 | **-0.4 ± 0.1** | +3.7 ± 0.3 |
+| `drift-430` | 29.9 | 4.5 ± 1.8 | 11.3 | 76.7 | **+22.6 ± 3.7** | 84.4 | 91.2 | **-0.6 ± 0.1** | +2.4 ± 0.5 |
+| `outages-drift-430` | 25.5 | 8.0 ± 4.5 | 25.3 | 70.8 | **+16.1 ± 5.6** | 84.4 | 88.4 | **-0.5 ± 0.1** | +7.8 ± 0.4 |
+| `varied-drift-150` | 22.4 | 0.9 ± 0.3 | 2.2 | 77.5 | **+15.0 ± 3.2** | 82.0 | 89.3 | **-0.4 ± 0.1** | +4.5 ± 0.7 |
+| `abrupt-60` | 27.2 | 7.8 ± 2.2 | 15.9 | 69.7 | **+13.7 ± 3.3** | 81.2 | 90.1 | +0.7 ± 0.3 | +2.1 ± 0.4 |
+| `pattern-430` | 21.1 | 3.2 ± 0.9 | 6.1 | 79.8 | **+14.7 ± 5.2** | 86.9 | 94.7 | **-0.5 ± 0.1** | +3.0 ± 0.3 |
+| `images-150` | 15.0 | 1.2 ± 0.3 | 1.9 | 94.1 | **+14.1 ± 4.5** | 96.0 | 98.5 | -0.2 ± 0.1 | -0.2 ± 0.1 |
+| `tokens-150` | 4.8 | 1.7 ± 0.6 | 3.5 | 77.5 | **+3.6 ± 1.2** | 81.6 | 91.1 | -0.2 ± 0.3 | +1.1 ± 0.4 |
+| `mixed-drift-150` | 27.3 | 6.6 ± 2.2 | 13.9 | 78.1 | **+18.5 ± 2.9** | 85.1 | 90.0 | -0.1 ± 0.1 | +4.6 ± 0.7 |
+
+| Large | Loss in 0.4.0 | Loss | Worst seed | Lowest | Against 0.4.0 | Pooled | Present | Against 0.4.0 | Against FedAvg |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `wide-drift-430` | 27.4 | 3.9 ± 2.1 | 12.1 | 77.4 | **+21.5 ± 2.8** | 81.5 | 91.1 | **-0.4 ± 0.1** | +1.4 ± 0.4 |
+| `deep-drift-430` | 28.9 | 5.7 ± 2.9 | 17.1 | 75.8 | **+21.5 ± 4.1** | 83.5 | 91.1 | **-0.4 ± 0.1** | +2.6 ± 0.5 |
+
+**A wrong guess:** that the figures of the development would repeat. The four held-out drift tasks had lost 1.9-4.7 on seeds 13100-13104, which had been seen before the
+stand-in's length was chosen. The last two changes of the policy are not the cause: without them (3293254b), the three tasks that miss lose 7.3, 5.8 and 5.5.
+
+The losses of `five-percent-drift-430` are 12.4, 0.1, 0.6, 1.1 and 23.9. Both high ones were sampled every 30 rounds, and neither cause was found:
+
+- On seed 13504, all three members have targets throughout the absence, and the release and the latest version decline together.
+- On seed 13500, the group has lost only 5 points shortly before its return. Twenty rounds after it, the release scores 75 and the latest version 84.
+
+### The trade-off under drift
+
+The stand-in's length in Polyak steps, changed in a copy of the source after the runs above. A longer one costs the present members almost nothing,
+and gains nothing beyond noise, so the length does not explain the remaining loss.
+
+| Loss / Present | 0.4.0 | Length 1 | Length 4, the default | Length 16 | Present, FedAvg |
+| --- | --- | --- | --- | --- | --- |
+| `multiclass-drift-150` | 32.1 ± 3.6 / 80.7 | 2.3 ± 0.3 / 80.1 | 0.7 ± 0.4 / 80.0 | 1.7 ± 0.6 / 80.1 | 77.6 |
+| `five-percent-drift-430` | 34.1 ± 1.7 / 91.3 | 7.9 ± 5.0 / 91.1 | 7.6 ± 4.7 / 90.9 | 4.8 ± 3.3 / 90.9 | 85.4 |
+| `diamonds-drift-430-adamw` | 46.0 ± 7.4 / 88.5 | 8.6 ± 0.9 / 88.0 | 5.6 ± 1.2 / 88.0 | 5.7 ± 1.0 / 88.0 | 84.3 |
+| `drift-1150-adamw` | 41.0 ± 3.4 / 91.1 | 9.3 ± 1.8 / 90.8 | 5.9 ± 1.4 / 90.4 | 6.1 ± 1.4 / 90.3 | 88.1 |
+
+### Tasks that are lower than in 0.4.0
+
+"Without references" is 0.5.0 with `send_references=0`. All figures are changes of the worst 10% against 0.4.0.
+
+| Task | Score | Change | Without references |
+| --- | --- | --- | --- |
+| `regional` | Release | **-2.3 ± 0.8** | 0.0 ± 0.0 |
+| `regional` | Latest | **-1.3 ± 0.4** | 0.0 ± 0.0 |
+| `ratings` | Release | **-0.9 ± 0.2** | 0.0 ± 0.0 |
+| `wabash-adamw-shift` | Latest | **-4.3 ± 1.2** | -0.4 ± 0.2 |
+| `bookings-shift` | Latest | **-10.8 ± 2.8** | -2.0 ± 1.9 |
+| `deep` | Release | -3.4 ± 1.7 | 0.0 ± 0.0 |
+
+**The references cause these falls.** A stand-in holds absent members to an old release, from before the shift or from early in training.
+It costs the release's worst 10% 8.2 ± 2.6 points in `bookings-shift`, 4.3 ± 0.9 in `wabash-adamw-shift` and 0.6 ± 1.3 in `drift-shift`.
+In the first two, that cancels the gain from the release's shorter lag.
+
+- `regional` pays for [requiring two similar members](bugs/imitated-inputs-cancel-stand-in.md): 3293254b, where one suffices, has +0.1 ± 0.2. Against that commit,
+  `wabash-adamw` changes by -0.4 ± 0.1, `deep` by +0.1 ± 0.8 and `bookings-shift` by -1.9 ± 2.0.
+- The mean of all members falls beyond noise by 1.1 in `ratings`, 0.3 in `regional` and 0.2 in `wabash`. In the latest version, it falls by 2.0 in `wabash-adamw-shift`,
+  1.0 in `ratings`, 0.6 in `diamonds-shift` and 0.5 in `wabash-adamw+invert`.
+- The releases of `strikes`, `bookings-transformer`, `digits-5-join-3000`, `bookings+negate` and `wabash-adamw+negate-scaled` are 2.4 to 4.0 points lower, within noise. None was traced or run on more seeds.
+  Two of the five `strikes` runs end on their first release, as in 0.4.0.
+- **Single runs are much lower.** In `wabash-adamw`, the release of seed 13500 stays at 62 while the latest version reaches 70; 0.4.0 ends with both at 74.
+  In `digits-40-join-300+late-negate`, the late member of seed 13501 scores 11 instead of 84, with or without references. In the 55 runs of the `digits-40` tasks, it is below 70
+  three times in each release: at 11, 57 and 66, and in 0.4.0 at 36, 42 and 66, in other runs. These were not traced.
+
+### The gap to pooled training
+
+| Task | Release | Latest | FedAvg | Pooled | Gap closed | By 0.4.0 | Mean | Five largest against FedAvg | Outliers | Restores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `wages` | 62.6 ± 1.4 | 64.8 | 60.8 | 65.8 | 36% | 62% | 75.3 | +0.5 ± 0.4 | 0 | 0 |
+| `flights` | 55.9 ± 3.0 | 52.4 | 0.0 | 81.0 | 69% | 65% | 79.9 | +16.3 ± 0.8 | 0 | 0 |
+| `bookings` | 78.1 ± 1.1 | 76.9 | 0.0 | 78.6 | 99% | 96% | 95.6 | +9.8 ± 6.3 | 0 | 0 |
+| `votes` | 63.0 ± 0.7 | 62.4 | 60.3 | 61.9 | no gap |  | 69.7 | +1.1 ± 0.5 | 0 | 0 |
+| `ratings` | 40.9 ± 0.6 | 41.6 | 31.7 | 45.3 | 68% | 75% | 63.9 | -1.5 ± 0.9 | 0 | 0 |
+| `strikes` | 70.0 ± 1.9 | 73.4 | 72.7 | 76.3 | no gap |  | 76.0 | -3.2 ± 0.5 | 0 | 0 |
+| `stops` | 52.8 ± 0.1 | 53.6 | 25.8 | 53.8 | 97% | 97% | 67.5 | +1.9 ± 0.3 | 0 | 0 |
+| `diamonds` | 75.8 ± 1.1 | 75.7 | 25.3 | 76.7 | 98% | 99% | 88.6 | +3.0 ± 0.4 | 0 | 0 |
+| `rodents` | 68.0 ± 0.8 | 68.6 | 57.3 | 73.9 | 65% | 64% | 76.6 | +2.2 ± 0.3 | 0 | 0 |
+| `clinics` | 38.5 ± 1.6 | 42.0 | 28.4 | 41.9 | 75% | 81% | 66.7 | +6.0 ± 1.6 | 0 | 0 |
+| `lectures` | 57.4 ± 0.8 | 58.1 | 22.8 | 60.5 | 92% | 92% | 77.5 | +3.5 ± 0.5 | 0 | 0 |
+| `demo` | 77.8 ± 1.7 | 78.1 | 58.6 | 83.1 | 78% | 78% | 89.4 | -1.3 ± 0.5 | 0 | 0 |
+| `wabash` | 85.3 ± 0.6 | 85.4 | 60.5 | 89.9 | 84% | 88% | 94.5 | +0.4 ± 0.1 | 0 | 0 |
+| `wabash-adamw` | 75.7 ± 4.1 | 77.9 | 60.5 | 89.0 | 53% | 59% | 93.5 | -0.3 ± 0.1 | 0 | 0 |
+| `deep` | 75.8 ± 2.2 | 76.6 | 60.1 | 86.3 | 60% | 73% | 88.9 | +1.3 ± 0.3 | 0 | 0 |
+| `fraud` | 83.0 ± 2.7 | 83.0 | 61.1 | 92.2 | 71% | 71% | 93.9 | +0.0 ± 0.3 | 0 | 0 |
+| `drift` | 81.9 ± 1.2 | 82.6 | 57.4 | 88.1 | 80% | 81% | 91.9 | -0.8 ± 0.3 | 0 | 0 |
+| `drift-gradual` | 80.8 ± 1.4 | 81.9 | 57.4 | 87.7 | 77% | 77% | 91.9 | -0.7 ± 0.2 | 0 | 0 |
+| `drift-repeated` | 70.6 ± 1.1 | 74.1 | 59.3 | 87.2 | 41% | 43% | 88.7 | -0.6 ± 0.5 | 0 | 0 |
+| `five-weeks` | 81.6 ± 1.9 | 81.3 | 62.7 | 87.6 | 76% | 76% | 91.8 | -1.6 ± 0.2 | 0 | 0 |
+| `long-absence` | 84.2 ± 0.7 | 84.4 | 62.9 | 87.0 | 89% | 86% | 91.5 | -2.6 ± 0.4 | 0 | 0 |
+| `wrong-labels` | 80.0 ± 1.0 | 80.7 | 60.7 | 84.4 | 82% | 80% | 90.4 | -1.0 ± 0.2 | 0 | 0 |
+| `digits` | 92.9 ± 1.2 | 92.8 | 90.9 | 94.0 | no gap |  | 96.9 | +0.4 ± 0.5 | 0 | 0 |
+| `small` | 81.0 ± 2.1 | 83.1 | 61.2 | 88.4 | 73% | 73% | 91.1 | -3.4 ± 0.4 | 0 | 0 |
+| `multiclass` | 56.9 ± 3.6 | 55.2 | 39.2 | 73.3 | 52% | 52% | 82.2 | -0.3 ± 0.6 | 0 | 0 |
+| `regional` | 72.9 ± 2.1 | 74.3 | 54.0 | 79.8 | 73% | 82% | 86.4 | -0.7 ± 0.5 | 0 | 0 |
+| `bookings-rates` | 73.4 ± 2.2 | 72.6 | 0.0 | 78.6 | 93% | 93% | 94.6 | +17.7 ± 5.2 | 0 | 0 |
+| `diamonds-rates` | 74.7 ± 1.6 | 75.5 | 24.4 | 76.7 | 96% | 96% | 88.3 | +3.6 ± 0.6 | 0 | 0 |
+| `flights-optimizers` | 53.2 ± 2.1 | 50.6 | 0.0 | 81.0 | 66% | 60% | 79.0 | +10.4 ± 0.3 | 0 | 0 |
+| `bookings-kinds` | 69.5 ± 4.2 | 65.2 | 0.0 | 78.6 | 88% | 89% | 94.2 | +8.8 ± 6.6 | 0 | 1 |
+| `wabash-kinds` | 69.6 ± 2.7 | 70.8 | 60.5 | 89.0 | 32% | 34% | 91.0 | -1.1 ± 0.2 | 0 | 0 |
+| `bookings-transformer` | 74.6 ± 1.4 | 73.7 | 0.0 | 80.4 | 93% | 96% | 95.1 | +15.2 ± 4.3 | 0 | 0 |
+
+The median share closed is 76% over 29 tasks, and the lowest 32%. For 0.4.0, they are 78% and 34%. The release's worst 10% trail release 0.1 by 5.1 ± 2.7 in `wages`, and release 0.2 by 7.3 ± 4.6 in `bookings-kinds`.
+
+In the 28 tasks without a shift, the release's largest fall from round 20 on averages 1.7 points, against 1.9 in 0.4.0. The last release is 1.9 points below the
+checkpoint with the best test score, against 1.8; choosing by that score overstates both. In `long-absence`, the fall is 0.8 against 1.6, and the distance 0.8 against 1.0.
+
+| The late member's score | Latest | Worst seed | Uniform | Lead |
+| --- | --- | --- | --- | --- |
+| `digits-5-join-300` | 95.0 | 93.3 | 79.3 | +15.7 ± 1.1 |
+| `digits-40-join-300` | 87.5 | 79.2 | 12.8 | +74.7 ± 3.6 |
+| `demo-join-300` | 72.6 | 63.2 | 65.1 | +7.5 ± 3.0 |
+| `digits-5-join-3000` | 95.0 | 93.3 | 82.5 | +12.5 ± 0.5 |
+| `digits-40-join-3000` | 91.2 | 86.7 | 30.8 | +60.3 ± 2.0 |
+| `demo-join-3000` | 72.2 | 64.6 | 65.1 | +7.1 ± 1.8 |
+
+### The release's lag after a shift
+
+The latest version's worst 10% minus the release's, as the mean of rounds 5, 10, 15 and 20 after the shift.
+
+| Task | Lag in 0.4.0 | Lag | Release | Latest |
+| --- | --- | --- | --- | --- |
+| `demo-shift` | 11.3 ± 2.2 | 1.2 ± 1.5 | 66.0 | 67.2 |
+| `small-shift` | 8.8 ± 2.3 | 2.8 ± 1.1 | 73.8 | 76.6 |
+| `drift-shift` | 7.0 ± 2.6 | 0.5 ± 0.2 | 61.0 | 61.5 |
+| `wabash-adamw-shift` | 5.5 ± 1.2 | 1.6 ± 0.5 | 59.1 | 60.7 |
+| `diamonds-shift` | 39.8 ± 0.5 | 1.7 ± 0.4 | 68.4 | 70.1 |
+| `bookings-shift` | 10.1 ± 6.3 | 2.2 ± 2.0 | 26.2 | 28.4 |
+
+### Dishonest members
+
+Against the same task with an honest member, the release's worst 10% lose over 2 points in 7 of 70 cases, and up to 4.6. The latest version's lose up to 5.6,
+and a late member up to 14.3. In 0.4.0, they lose over 2 in 5 of these cases, and the three maxima are 3.7, 6.8 and 16.7. These are the cases with any cost over 2:
+
+| Task | Attack | Release: worst 10% | Latest: worst 10% | Late member |
+| --- | --- | --- | --- | --- |
+| `tiny-16x` | invert | -2.0 ± 2.0 | -3.0 ± 2.2 |  |
+| `bookings` | negate | -4.0 ± 2.6 | -3.0 ± 2.9 |  |
+| `bookings` | late-invert | -2.4 ± 3.0 | -1.2 ± 1.7 |  |
+| `bookings` | late-negate | +0.0 ± 0.2 | -2.5 ± 2.0 |  |
+| `demo-join-300` | scale | -0.6 ± 0.7 | -0.7 ± 0.9 | -4.7 ± 2.9 |
+| `digits-40-join-300` | invert | -0.9 ± 0.6 | -2.8 ± 0.6 | -6.5 ± 5.4 |
+| `digits-40-join-300` | negate | -4.6 ± 1.0 | -5.6 ± 1.5 | -1.7 ± 2.1 |
+| `digits-40-join-300` | inflate-negate | -1.6 ± 0.5 | -1.4 ± 0.5 | -2.3 ± 1.7 |
+| `digits-40-join-300` | late-invert | -2.3 ± 0.4 | -3.1 ± 0.4 | -2.2 ± 3.6 |
+| `digits-40-join-300` | late-negate | -2.7 ± 2.9 | -4.4 ± 3.8 | -14.3 ± 17.2 |
+| `digits-40-join-300` | late-scale | -0.9 ± 0.8 | -1.4 ± 1.0 | -6.3 ± 6.0 |
+| `wabash-adamw` | invert | -2.7 ± 0.9 | -2.6 ± 0.5 |  |
+| `wabash-adamw` | negate-scaled | -2.3 ± 0.7 | -1.7 ± 0.7 |  |
+
+False references, from `benchmarks/absence_attacks.py`:
+
+| Attack | Attackers | Absent group's loss | Present | Triggered |
+| --- | --- | --- | --- | --- |
+| honest | 6 | 2.9 ± 1.2 | 88.7 ± 0.8 | 79.8 ± 5.3 |
+| copy-group | 6 | 2.0 ± 1.0 | 88.7 ± 0.8 | 78.2 ± 7.6 |
+| copy-group-early | 6 | 2.4 ± 1.1 | 88.1 ± 0.9 | 69.6 ± 8.1 |
+| near-majority | 6 | 5.7 ± 2.0 | 88.4 ± 0.7 | 79.3 ± 8.4 |
+| extreme | 6 | 2.6 ± 0.9 | 88.6 ± 0.8 | 83.0 ± 4.1 |
+
+| Attack | Attackers | Absent group's loss | Present | Triggered |
+| --- | --- | --- | --- | --- |
+| honest | 1 | 3.1 ± 1.6 | 89.3 ± 0.7 | 80.3 ± 7.2 |
+| honest | 2 | 3.0 ± 1.4 | 89.1 ± 0.7 | 75.9 ± 6.8 |
+| copy-group-live | 1 | 2.6 ± 1.2 | 89.3 ± 0.8 | 80.0 ± 6.1 |
+| copy-group-live | 2 | 17.0 ± 3.9 | 89.6 ± 0.7 | 73.8 ± 12.6 |
+
+### All changes against 0.4.0
+
+"Release" is the score of the release's worst 10% in 0.5.0.
+
+| Tasks | Release | Release: worst 10% | Release: mean | Latest: worst 10% | Latest: mean |
+| --- | --- | --- | --- | --- | --- |
+| `wages` | 62.6 ± 1.4 | -1.3 ± 2.2 | -0.2 ± 0.2 | -0.0 ± 1.7 | +1.0 ± 0.6 |
+| `flights` | 55.9 ± 3.0 | +3.2 ± 3.0 | +0.4 ± 0.7 | +3.6 ± 2.3 | +0.5 ± 0.3 |
+| `bookings` | 78.1 ± 1.1 | +2.6 ± 1.0 | +0.5 ± 0.3 | **+1.5 ± 0.4** | +0.3 ± 0.2 |
+| `votes` | 63.0 ± 0.7 | +0.1 ± 0.1 | +0.1 ± 0.1 | +0.1 ± 0.3 | +0.1 ± 0.1 |
+| `ratings` | 40.9 ± 0.6 | **-0.9 ± 0.2** | **-1.1 ± 0.1** | -0.8 ± 0.4 | **-1.0 ± 0.1** |
+| `strikes` | 70.0 ± 1.9 | -2.4 ± 1.0 | -1.9 ± 0.8 | -0.3 ± 0.4 | -0.4 ± 0.3 |
+| `stops` | 52.8 ± 0.1 | -0.2 ± 0.5 | -0.0 ± 0.1 | -0.7 ± 0.3 | +0.1 ± 0.1 |
+| `diamonds` | 75.8 ± 1.1 | -0.1 ± 0.3 | -0.1 ± 0.1 | +0.1 ± 0.2 | +0.0 ± 0.1 |
+| `rodents` | 68.0 ± 0.8 | +0.1 ± 0.5 | +0.1 ± 0.2 | -0.0 ± 0.2 | +0.1 ± 0.1 |
+| `clinics` | 38.5 ± 1.6 | -0.8 ± 1.1 | -0.3 ± 0.2 | -0.3 ± 1.1 | -0.2 ± 0.3 |
+| `lectures` | 57.4 ± 0.8 | +0.0 ± 1.2 | -0.4 ± 0.2 | -0.8 ± 0.7 | -0.6 ± 0.2 |
+| `demo` | 77.8 ± 1.7 | +0.2 ± 0.1 | +0.1 ± 0.1 | +0.1 ± 0.1 | -0.0 ± 0.0 |
+| `wabash` | 85.3 ± 0.6 | -1.2 ± 0.5 | **-0.2 ± 0.1** | -0.8 ± 0.4 | -0.1 ± 0.1 |
+| `wabash-adamw` | 75.7 ± 4.1 | -1.6 ± 2.5 | -0.1 ± 0.2 | -0.8 ± 1.8 | -0.1 ± 0.2 |
+| `deep` | 75.8 ± 2.2 | -3.4 ± 1.7 | -0.6 ± 0.3 | -2.0 ± 2.0 | -0.3 ± 0.3 |
+| `fraud` | 83.0 ± 2.7 | -0.2 ± 1.2 | +0.4 ± 0.4 | -0.4 ± 0.3 | +0.1 ± 0.1 |
+| `drift` | 81.9 ± 1.2 | -0.2 ± 0.4 | +0.2 ± 0.1 | +0.4 ± 0.3 | +0.2 ± 0.2 |
+| `drift-gradual` | 80.8 ± 1.4 | +0.2 ± 0.7 | +0.2 ± 0.1 | -0.2 ± 0.9 | +0.2 ± 0.2 |
+| `drift-repeated` | 70.6 ± 1.1 | -0.6 ± 1.9 | -0.5 ± 0.4 | -0.3 ± 1.4 | -0.2 ± 0.3 |
+| `five-weeks` | 81.6 ± 1.9 | +0.1 ± 1.3 | +0.1 ± 0.2 | +0.4 ± 1.4 | +0.0 ± 0.2 |
+| `long-absence` | 84.2 ± 0.7 | +0.5 ± 0.8 | +0.0 ± 0.1 | +3.3 ± 1.9 | +0.5 ± 0.3 |
+| `wrong-labels` | 80.0 ± 1.0 | +0.4 ± 0.8 | +0.2 ± 0.2 | +0.7 ± 0.4 | **+0.3 ± 0.1** |
+| `digits` | 92.9 ± 1.2 | +0.1 ± 0.0 | +0.0 ± 0.0 | +0.1 ± 0.1 | +0.0 ± 0.0 |
+| `small` | 81.0 ± 2.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |
+| `multiclass` | 56.9 ± 3.6 | -0.1 ± 0.8 | +0.3 ± 0.1 | +3.9 ± 1.8 | **+0.9 ± 0.3** |
+| `regional` | 72.9 ± 2.1 | **-2.3 ± 0.8** | **-0.3 ± 0.1** | **-1.3 ± 0.4** | -0.2 ± 0.1 |
+| `bookings-rates` | 73.4 ± 2.2 | +0.4 ± 2.0 | +0.4 ± 0.3 | -0.5 ± 1.7 | +0.3 ± 0.4 |
+| `diamonds-rates` | 74.7 ± 1.6 | +0.1 ± 0.5 | -0.1 ± 0.2 | +0.0 ± 0.3 | -0.2 ± 0.1 |
+| `flights-optimizers` | 53.2 ± 2.1 | +4.8 ± 1.8 | +1.4 ± 0.6 | +8.5 ± 3.8 | **+3.1 ± 0.8** |
+| `bookings-kinds` | 69.5 ± 4.2 | -0.2 ± 0.7 | +0.3 ± 0.2 | +3.4 ± 1.9 | +1.0 ± 0.4 |
+| `wabash-kinds` | 69.6 ± 2.7 | -0.6 ± 0.4 | -0.1 ± 0.2 | -0.3 ± 1.6 | -0.1 ± 0.2 |
+| `bookings-transformer` | 74.6 ± 1.4 | -2.6 ± 1.4 | -0.4 ± 0.2 | -1.4 ± 2.0 | -0.2 ± 0.3 |
+
+| Late members | Release | Release: worst 10% | Release: mean | Latest: worst 10% | Latest: mean | Late member |
+| --- | --- | --- | --- | --- | --- | --- |
+| `digits-5-join-300` | 89.9 ± 0.8 | -0.1 ± 0.3 | +0.2 ± 0.1 | **+0.9 ± 0.1** | -0.2 ± 0.1 | **+2.0 ± 0.3** |
+| `digits-40-join-300` | 90.6 ± 0.3 | -0.1 ± 0.2 | -0.0 ± 0.1 | -0.3 ± 0.3 | +0.0 ± 0.1 | -3.0 ± 2.2 |
+| `demo-join-300` | 76.6 ± 2.1 | -0.2 ± 0.5 | -0.0 ± 0.1 | -0.3 ± 0.5 | -0.0 ± 0.1 | +0.5 ± 1.2 |
+| `digits-5-join-3000` | 77.3 ± 4.6 | -2.9 ± 4.6 | -0.4 ± 0.5 | **+0.8 ± 0.3** | -0.2 ± 0.1 | +1.0 ± 0.4 |
+| `digits-40-join-3000` | 85.3 ± 0.2 | +0.4 ± 0.3 | +0.0 ± 0.0 | +0.4 ± 0.4 | -0.0 ± 0.1 | +1.7 ± 2.1 |
+| `demo-join-3000` | 76.1 ± 1.9 | -0.1 ± 0.5 | **+0.2 ± 0.1** | +1.5 ± 0.7 | +0.4 ± 0.4 | +0.3 ± 0.5 |
+
+| Shifts | Release | Release: worst 10% | Release: mean | Latest: worst 10% | Latest: mean |
+| --- | --- | --- | --- | --- | --- |
+| `demo-shift` | 66.0 ± 1.5 | **+9.7 ± 1.7** | **+13.5 ± 2.9** | -0.4 ± 0.5 | -0.4 ± 0.2 |
+| `small-shift` | 73.8 ± 2.6 | **+6.3 ± 1.9** | **+6.8 ± 2.0** | +0.2 ± 0.2 | +0.6 ± 0.6 |
+| `drift-shift` | 61.0 ± 3.5 | +5.6 ± 2.6 | **+9.4 ± 2.6** | -0.8 ± 1.4 | -1.1 ± 1.0 |
+| `wabash-adamw-shift` | 59.1 ± 1.9 | -0.5 ± 0.3 | +3.6 ± 2.7 | **-4.3 ± 1.2** | **-2.0 ± 0.7** |
+| `diamonds-shift` | 68.4 ± 1.0 | **+37.0 ± 1.0** | **+41.1 ± 0.5** | -1.1 ± 0.6 | **-0.6 ± 0.2** |
+| `bookings-shift` | 26.2 ± 3.0 | -2.8 ± 6.1 | **+16.0 ± 1.3** | **-10.8 ± 2.8** | -2.3 ± 0.9 |
+
+| Attacks | Release | Release: worst 10% | Release: mean | Latest: worst 10% | Latest: mean | Late member |
+| --- | --- | --- | --- | --- | --- | --- |
+| `demo-epochs+honest` | 79.7 ± 1.1 | -0.2 ± 0.2 | +0.1 ± 0.1 | +0.1 ± 0.2 | **+0.1 ± 0.0** |  |
+| `demo-epochs+invert` | 79.4 ± 1.4 | +0.0 ± 0.2 | +0.0 ± 0.0 | -0.2 ± 0.1 | +0.0 ± 0.0 |  |
+| `demo-epochs+negate` | 79.6 ± 1.4 | -0.2 ± 0.3 | +0.1 ± 0.1 | **+0.5 ± 0.1** | +0.0 ± 0.1 |  |
+| `demo-epochs+negate-scaled` | 79.6 ± 1.1 | -0.3 ± 0.3 | -0.0 ± 0.1 | -0.0 ± 0.2 | -0.0 ± 0.1 |  |
+| `demo-epochs+scale` | 78.5 ± 1.5 | -0.3 ± 0.3 | +0.1 ± 0.1 | +0.2 ± 0.5 | +0.1 ± 0.0 |  |
+| `demo-epochs+inflate-negate` | 79.6 ± 1.3 | -0.0 ± 0.2 | -0.1 ± 0.1 | +0.1 ± 0.3 | +0.1 ± 0.1 |  |
+| `demo-epochs+late-invert` | 80.2 ± 1.0 | +0.2 ± 0.3 | +0.0 ± 0.0 | -0.3 ± 0.2 | +0.0 ± 0.1 |  |
+| `demo-epochs+late-negate` | 80.0 ± 1.1 | -0.3 ± 0.3 | -0.0 ± 0.1 | -0.1 ± 0.1 | -0.1 ± 0.0 |  |
+| `demo-epochs+late-scale` | 79.5 ± 1.2 | +0.1 ± 0.3 | +0.1 ± 0.1 | +0.5 ± 0.5 | +0.0 ± 0.1 |  |
+| `tiny-16x+honest` | 72.8 ± 6.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `tiny-16x+invert` | 70.9 ± 6.2 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `tiny-16x+negate` | 71.7 ± 6.3 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `tiny-16x+negate-scaled` | 71.9 ± 6.7 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `tiny-16x+scale` | 72.3 ± 5.9 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `tiny-16x+inflate-negate` | 72.8 ± 6.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `tiny-16x+late-invert` | 72.0 ± 6.3 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `tiny-16x+late-negate` | 72.8 ± 6.3 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `tiny-16x+late-scale` | 72.7 ± 6.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `shallow-16x+honest` | 89.2 ± 1.0 | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.1 ± 0.1 | -0.0 ± 0.0 |  |
+| `shallow-16x+invert` | 88.9 ± 1.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `shallow-16x+negate` | 88.4 ± 1.3 | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `shallow-16x+negate-scaled` | 88.7 ± 1.0 | +0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `shallow-16x+scale` | 89.5 ± 1.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `shallow-16x+inflate-negate` | 88.4 ± 1.3 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 |  |
+| `shallow-16x+late-invert` | 88.7 ± 1.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `shallow-16x+late-negate` | 88.4 ± 1.1 | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 |  |
+| `shallow-16x+late-scale` | 89.0 ± 0.9 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `logistic-20+honest` | 97.0 ± 0.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `logistic-20+invert` | 97.0 ± 0.2 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `logistic-20+negate` | 97.0 ± 0.1 | +0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 |  |
+| `logistic-20+negate-scaled` | 97.0 ± 0.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `logistic-20+scale` | 96.9 ± 0.1 | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 |  |
+| `logistic-20+inflate-negate` | 97.0 ± 0.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 |  |
+| `logistic-20+late-invert` | 97.0 ± 0.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `logistic-20+late-negate` | 97.0 ± 0.2 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 |  |
+| `logistic-20+late-scale` | 97.0 ± 0.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `logistic-100+honest` | 96.9 ± 0.1 | +0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `logistic-100+invert` | 96.7 ± 0.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 |  |
+| `logistic-100+negate` | 96.9 ± 0.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `logistic-100+negate-scaled` | 97.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 |  |
+| `logistic-100+scale` | 96.9 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 |  |
+| `logistic-100+inflate-negate` | 97.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `logistic-100+late-invert` | 97.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `logistic-100+late-negate` | 96.9 ± 0.1 | +0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  |
+| `logistic-100+late-scale` | 96.9 ± 0.1 | +0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 |  |
+| `bookings+honest` | 74.9 ± 1.5 | -0.9 ± 0.8 | -0.1 ± 0.3 | -1.3 ± 0.9 | -0.3 ± 0.2 |  |
+| `bookings+invert` | 74.4 ± 2.1 | +1.4 ± 1.5 | +0.4 ± 0.2 | -0.7 ± 1.5 | -0.2 ± 0.2 |  |
+| `bookings+negate` | 70.9 ± 2.8 | -4.0 ± 3.2 | -0.4 ± 0.3 | -4.3 ± 1.9 | -0.4 ± 0.3 |  |
+| `bookings+negate-scaled` | 74.4 ± 1.7 | +2.1 ± 2.5 | +0.3 ± 0.5 | +2.3 ± 1.7 | +0.3 ± 0.4 |  |
+| `bookings+scale` | 75.3 ± 1.8 | -0.1 ± 0.9 | +0.2 ± 0.2 | +1.3 ± 1.2 | **+0.3 ± 0.1** |  |
+| `bookings+inflate-negate` | 74.1 ± 2.3 | -1.4 ± 3.1 | -0.3 ± 0.4 | -0.9 ± 2.7 | -0.2 ± 0.4 |  |
+| `bookings+late-invert` | 72.5 ± 3.5 | -2.0 ± 3.0 | -0.1 ± 0.4 | +1.1 ± 3.1 | +0.2 ± 0.4 |  |
+| `bookings+late-negate` | 74.9 ± 1.4 | -0.6 ± 1.7 | +0.2 ± 0.2 | -0.8 ± 2.0 | -0.0 ± 0.3 |  |
+| `bookings+late-scale` | 77.1 ± 1.1 | +1.1 ± 0.4 | +0.4 ± 0.3 | +2.0 ± 1.7 | +0.3 ± 0.2 |  |
+| `demo-join-300+honest` | 76.1 ± 1.6 | +0.7 ± 0.4 | +0.2 ± 0.3 | -0.6 ± 0.4 | +0.0 ± 0.1 | -1.6 ± 0.7 |
+| `demo-join-300+invert` | 76.5 ± 1.9 | +0.7 ± 0.4 | **+0.2 ± 0.0** | -0.2 ± 0.3 | +0.1 ± 0.1 | -1.7 ± 1.2 |
+| `demo-join-300+negate` | 75.9 ± 2.2 | -0.7 ± 0.7 | +0.0 ± 0.2 | -1.0 ± 0.7 | +0.0 ± 0.2 | -0.6 ± 0.6 |
+| `demo-join-300+negate-scaled` | 76.2 ± 2.4 | -0.1 ± 0.7 | +0.3 ± 0.2 | +0.1 ± 0.4 | +0.0 ± 0.1 | -0.3 ± 1.1 |
+| `demo-join-300+scale` | 75.5 ± 2.2 | -0.2 ± 0.8 | +0.1 ± 0.1 | -0.6 ± 0.2 | +0.1 ± 0.1 | -3.6 ± 2.4 |
+| `demo-join-300+inflate-negate` | 76.7 ± 2.2 | +0.9 ± 0.5 | +0.2 ± 0.2 | -0.7 ± 0.3 | -0.0 ± 0.1 | -1.6 ± 0.7 |
+| `demo-join-300+late-invert` | 76.1 ± 2.0 | +0.2 ± 0.3 | -0.0 ± 0.1 | +0.2 ± 0.3 | +0.0 ± 0.1 | -0.4 ± 0.4 |
+| `demo-join-300+late-negate` | 75.9 ± 2.0 | +0.4 ± 0.3 | +0.0 ± 0.1 | +0.2 ± 0.2 | -0.0 ± 0.1 | -0.7 ± 1.2 |
+| `demo-join-300+late-scale` | 76.0 ± 2.4 | -0.6 ± 0.6 | +0.2 ± 0.1 | +0.4 ± 0.2 | +0.1 ± 0.1 | -0.4 ± 0.6 |
+| `digits-40-join-300+honest` | 90.6 ± 0.3 | -0.1 ± 0.2 | -0.0 ± 0.1 | -0.3 ± 0.3 | +0.0 ± 0.1 | -3.0 ± 2.2 |
+| `digits-40-join-300+invert` | 89.7 ± 0.5 | +0.6 ± 1.5 | +0.0 ± 0.2 | +0.7 ± 1.6 | -0.2 ± 0.2 | +6.8 ± 11.0 |
+| `digits-40-join-300+negate` | 86.0 ± 0.9 | -1.2 ± 1.0 | -0.1 ± 0.1 | -1.8 ± 2.3 | -0.3 ± 1.1 | -1.2 ± 1.6 |
+| `digits-40-join-300+negate-scaled` | 89.2 ± 1.1 | +0.1 ± 0.1 | +0.0 ± 0.0 | +0.2 ± 0.2 | -0.0 ± 0.0 | +0.3 ± 0.3 |
+| `digits-40-join-300+scale` | 90.3 ± 0.4 | -0.0 ± 0.2 | -0.0 ± 0.1 | -0.1 ± 0.4 | **+0.1 ± 0.0** | -3.2 ± 3.1 |
+| `digits-40-join-300+inflate-negate` | 89.0 ± 0.3 | -0.3 ± 0.2 | +0.0 ± 0.1 | -0.2 ± 0.2 | +0.1 ± 0.1 | -0.8 ± 2.7 |
+| `digits-40-join-300+late-invert` | 88.3 ± 0.6 | +1.4 ± 2.0 | +0.5 ± 0.8 | +3.4 ± 2.1 | +1.0 ± 1.1 | +11.5 ± 10.9 |
+| `digits-40-join-300+late-negate` | 87.9 ± 2.8 | -1.4 ± 2.7 | -0.2 ± 0.3 | -2.9 ± 3.7 | -0.3 ± 0.3 | -12.2 ± 15.3 |
+| `digits-40-join-300+late-scale` | 89.7 ± 1.0 | -0.8 ± 0.7 | -0.0 ± 0.1 | -1.4 ± 1.0 | -0.1 ± 0.1 | -7.2 ± 6.0 |
+| `wabash-short+honest` | 83.2 ± 1.1 | -0.5 ± 1.5 | +0.0 ± 0.2 | -0.3 ± 0.9 | -0.0 ± 0.1 |  |
+| `wabash-short+invert` | 82.7 ± 1.0 | +0.3 ± 1.7 | +0.1 ± 0.2 | +0.7 ± 1.4 | +0.1 ± 0.2 |  |
+| `wabash-short+negate-scaled` | 82.7 ± 0.8 | -0.3 ± 1.0 | -0.0 ± 0.1 | -0.1 ± 0.9 | -0.0 ± 0.1 |  |
+| `wabash-adamw+honest` | 75.9 ± 4.1 | -1.2 ± 2.5 | -0.2 ± 0.2 | -0.8 ± 1.8 | -0.2 ± 0.2 |  |
+| `wabash-adamw+invert` | 73.2 ± 3.5 | -1.4 ± 2.1 | -0.5 ± 0.4 | -1.5 ± 1.4 | **-0.5 ± 0.2** |  |
+| `wabash-adamw+negate-scaled` | 73.6 ± 3.5 | -2.9 ± 1.9 | -0.5 ± 0.2 | -0.8 ± 1.4 | -0.3 ± 0.2 |  |
+
+## Policy version 6 against release 0.3.0
 
 Commit f2e698b and release 0.3.0 (ce98c64) each ran 134 tasks of `benchmarks/fairness.py` on seeds 9200-9204, with the default settings and
 encodings. An earlier start on these seeds was lost before anyone read it. Each run is `run_task(TASKS[name], FAIR, seed)` in that commit's
@@ -25,7 +378,7 @@ and 12 above. Chance gives up to 14 on each side, and this test misses a large c
 
 The fall of 0.2 in the mean over the attacks is outside the interval too. It was -0.2 ± 0.2 in the [earlier run](#the-earlier-run), and was not traced to a commit.
 
-## Falls beyond noise
+### Falls beyond noise
 
 Seventeen tasks had a bold fall, or any fall over 2 points. Eight of them, with all three bold ones, also ran on the 20 seeds 9205-9224:
 
@@ -63,13 +416,13 @@ first task's three worst seeds, it scores 95.8, 95.0 and 97.5 just before 34a76d
 short peak of 65. On seed 9200, the release of `digits-5-join-3000` recovers later after the join, which costs 25 points over the last four checkpoints and 1 at the
 last. Neither release is lower beyond noise on the 20 seeds. The seeds of `diamonds-shift` change by -27 to +16.
 
-## The earlier run
+### The earlier run
 
 Policy 5 (5ad2462) ran the same tasks on seeds 9100-9104: `git show f2e698b:journal/fairness-comparison.md`.
 [Three tasks were lower](bugs/policy-fixes-lower-three-tasks.md), two through bugs that are now fixed. An attack cost the release's worst 10% over 2 points in 8 of 80
 cases, and up to 7.3. `multiclass`, `demo-epochs+negate-scaled` and the late member of `digits-5-join-3000` had bold falls there too.
 
-## All changes against 0.3.0
+### All changes against 0.3.0
 
 "Release" is the score of the release's worst 10% on f2e698b. In `long-absence`, its largest fall within a run is 3.0 points on average and at most 10.0,
 against 14.2 and 18.3 in 0.3.0.
@@ -220,7 +573,7 @@ against 14.2 and 18.3 in 0.3.0.
 | `digits-40-join-300+late-negate` | 90.1 ± 1.0 | +0.2 ± 0.6 | +0.2 ± 0.1 | -0.0 ± 0.4 | +0.2 ± 0.1 | +3.2 ± 2.7 |
 | `digits-40-join-300+late-scale` | 90.0 ± 0.6 | +0.5 ± 0.8 | +0.0 ± 0.1 | +0.2 ± 0.9 | -0.1 ± 0.1 | +7.0 ± 4.0 |
 
-## Against the baselines
+### Against the baselines
 
 The columns are those of [release 0.3.0's results](fairness-results.md). A gap is closed by over 100% where the release leads pooled training.
 
@@ -273,7 +626,7 @@ uniform averaging (0.0 ± 0.7), and every run ends on its second release.
 | `demo-join-300` | 75.5 | 68.0 | +7.4 ± 3.3 |
 | `demo-join-3000` | 74.5 | 69.4 | +5.1 ± 2.7 |
 
-## The cost of attacks
+### The cost of attacks
 
 Against the same task with an honest member, the release's worst 10% lose over 2 points in 8 of the 80 cases, and up to 6.7.
 The latest version's lose up to 4.2, and a late member up to 8.8.
