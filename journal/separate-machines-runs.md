@@ -121,3 +121,13 @@ Runs 1 to 3 shared one set of machines, and the later runs another.
 | 0.5.0 | 3 | 2 | 553 | 25.2 | 27.8 | 7.3 | 13.6 | 108 | 5.1 | 1.3 |  |
 | 0.5.0 | 4 | 1 | 306 | 5.4 | 8.1 | 0.8 | 1.4 | 71 | 4.0 | 1.0 | 14%, 24% |
 | 0.5.0 | 4 | 2 | 472 | 17.6 | 22.9 | 9.0 | 2.7 | 102 | 5.2 | 1.3 |  |
+| 0.4.0 | 4 | 1 | 555 | 7.5 | 10.1 | 1.6 | 2.1 | 91 | 6.2 | 1.0 | 19%, 32% |
+| 0.4.0 | 4 | 2 | 642 | 11.6 | 14.5 | 2.3 | 3.3 | 91 | 5.3 | 1.3 |  |
+| 0.5.0 | 5 | 1 | 354 | 6.8 | 9.2 | 0.8 | 1.9 | 76 | 3.6 | 1.1 | 18%, 33% |
+| 0.5.0 | 5 | 2 | 355 | 8.3 | 10.4 | 2.1 | 2.2 | 70 | 3.1 | 1.2 |  |
+| 0.4.0 | 5 | 1 | 510 | 7.1 | 8.9 | 1.1 | 2.1 | 84 | 3.9 | 1.0 | 12%, 23% |
+| 0.4.0 | 5 | 2 | 633 | 12.8 | 14.9 | 5.0 | 3.4 | 83 | 3.8 | 1.2 |  |
+| 0.5.0 | 6 | 1 | 317 | 6.1 | 10.3 | 0.6 | 2.1 | 72 | 4.1 | 1.0 | 7%, 22% |
+| 0.5.0 | 6 | 2 | 329 | 6.7 | 10.2 | 1.0 | 2.6 | 69 | 3.0 | 1.2 |  |
+| 0.4.0 | 6 | 1 | 461 | 7.0 | 11.9 | 1.3 | 2.1 | 86 | 4.2 | 1.0 | 8%, 21% |
+| 0.4.0 | 6 | 2 | 519 | 10.0 | 13.4 | 2.5 | 2.8 | 81 | 4.0 | 1.2 |  |

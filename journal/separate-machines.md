@@ -14,7 +14,7 @@ run the reference load over long links. These questions compare 0.5.0 with 0.4.0
 
 ## Method
 
-0.5.0 is 3293254b. Each release ran its own `benchmarks/round.py`, with the steps that `--help` gives for separate machines, and a new deployment for each run:
+0.5.0 is 3293254b; later commits were not measured. Each release ran its own `benchmarks/round.py`, with the steps that `--help` gives for separate machines, and a new deployment for each run:
 
 ```sh
 python benchmarks/round.py members --members 600 --live 400 --rounds 3 --downloads headers --observer \
@@ -85,8 +85,55 @@ The same with 200 Mbit/s from each site to each other site, which the uploads sa
 | 0.4.0 | 3 | 29 of 71 | `excluded`, `metadata_unavailable`, `slow_network` | 8 | 54% |
 | 0.5.0 | 3 | 139 of 174 | `slow_cpu` | 0 | 56% |
 | 0.5.0 | 4 | 28 of 97 | `slow_cpu` | 0 | 24% |
+| 0.4.0 | 4 | 26 of 84 | `excluded`, `metadata_unavailable`, `slow_network` | 5 | 32% |
+| 0.5.0 | 5 | 0 of 82 | None | 0 | 33% |
+| 0.4.0 | 5 | 12 of 87 | `slow_network` | 4 | 23% |
+| 0.5.0 | 6 | 0 of 78 | None | 0 | 22% |
+| 0.4.0 | 6 | 9 of 82 | `slow_network` | 3 | 21% |
+
+**Distance and saturated links no longer count as faults.** In nine runs, 0.5.0 never reported `slow_network` or `slow_link`, and kept its coordinator. 0.4.0 reported
+`slow_network` in all nine, and changed its coordinator in eight. Whether transfers were repeated was not counted.
+
+**All servers stayed `healthy` in only three of the nine.** In five, a server was `slow_cpu`, and each such server had 24-57% steal, so that verdict was right. In one of those, the
+coordinator became `slow_cpu` and gave up its role before the first sample. In the remaining run, one server's writes were far slower than the others' for some seconds; the host's disk was not measured
+then. Runs 4 to 6 were added on other machines because steal had affected all of runs 1 to 3.
+
+| Round 2 | 0.4.0 | 0.5.0 |
+|---|---|---|
+| No cap: close to first response (s) | 6.8 (6.5-9.1) | 6.4 (5.5-13.1) |
+| No cap: uploads (s) | 36 (33-39) | 26 (25-29) |
+| 200 Mbit/s: close to first response (s) | 10.8 (6.9-16.5) | **14.4 (6.7-25.2)** |
+| 200 Mbit/s: uploads (s) | 84 (79-104) | **100 (69-127)** |
+| 200 Mbit/s: CPU (core-s) | 588 (506-730) | 456 (329-573) |
+
+**With capped links, 0.5.0 is slower than 0.4.0 whenever a server is `slow_cpu`.** Its two healthy runs answered after 6.7 and 8.3 s, with uploads of 69-70 s. The other four took 11-25 s and 98-127 s. 0.4.0 took
+16.5 s and 104 s in its run with 54% steal on one server. The probable cause is that the others compute the excluded server's part, and fetch its data over the capped links: with it excluded at the close, the passes took 14-16 s instead
+of 2-3. That was not isolated.
 
 ### A lost site
 
 The coordinator was in a site of two servers in all six runs. Both servers got SIGKILL, the first 0.3-0.6 s after the close and the second after 0.9-3.0 s, so their connections were reset.
+In the slowest run of 0.5.0, the second had just become the coordinator.
 A silent loss, a loss at peak upload, and a loss with 200 Mbit/s links were not run. The Gram stage, which fetches the lost tiles, takes 22-31 s at 0.5.0 and 26-30 s at 0.4.0.
+
+## The target load
+
+Two runs of 0.5.0 with 5,000 members, 2,000 of them live, on nine servers and four load machines of 8 cores. Members used `--processes 16 --transfers 2 --read-reports`, and uploaded without a delay.
+
+**All six versions match the float64 computation,** with errors of 0.66-0.88 of the tolerance. Round 3 has 2,000 updates and 3,000 members in history. One machine would need hours, so a wrapper
+around `verify_run`, which is not in the tree, divided the blocks among the 13 machines and added their sums. The solves and comparisons were unchanged, and on a small run it gave the figures of `verify`. It took 14-19 minutes a run.
+
+| Run | Round | Close to first response | Uploads | Acknowledgement p99 | Status p99 | Report p99 | CPU (core-s) | Largest server |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 1 | 7.8 s | 91 s | 3.0 s | 1.2 s | | 2,110 | 3.6 GB |
+| 1 | 2 | 23 s | 88 s | 5.0 s | 2.7 s | 4.3 s | 3,460 | 5.0 GB |
+| 1 | 3 | 93 s | 262 s | 105 s | 3.1 s | 4.4 s | 10,100 | 6.4 GB |
+| 2 | 1 | 18 s | 57 s | 3.1 s | 1.0 s | | 1,700 | 3.5 GB |
+| 2 | 2 | 34 s | 82 s | 2.5 s | 3.1 s | 4.1 s | 3,410 | 4.9 GB |
+| 2 | 3 | 99 s | 210 s | 57 s | 4.7 s | 5.9 s | 8,890 | 5.5 GB |
+
+**These are not times of a healthy deployment.** In each run, one server was `slow_cpu` nearly throughout, with 49% and 57% steal. Replacing the first run's slow machine did not help, because another became slow.
+
+Wrong guess: 24 GB of free disk would do, as in [the earlier runs](target-load.md). That is far below what [the sizing](../docs/performance.md#sizing) asks for. The other eight servers also stored the slow one's
+part, so in the first run they held 19-20 GB of shards instead of 17, and 3 GB of scratch files. Late in round 3 of both runs, most were `disk_full`. Uploads were refused, and the clients retried until all were stored.
+The coordinator changed ten and six times. The round was still published, with every acknowledged update in its report, but both runs were stopped before round 4, which was to have spread uploads.

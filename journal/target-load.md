@@ -72,3 +72,5 @@ The acknowledgements and the memory meet their targets. What does not:
 
 Layers with fewer values than there are rows remain slow: 40 layers of 50,000 values in all took 20 s to solve for 2,000 rows, on six overloaded cores.
 Merging them before the first solve would change the steps, and was not tried.
+
+[Two later runs](separate-machines.md#the-target-load) were verified.
