@@ -261,10 +261,13 @@ def test_an_older_round_has_a_row_when_it_is_selected(admin_page, history_range)
     assert admin_page.locator("#round-rows .is-selected a").all_inner_texts() == ["7"]
 
 
-def test_every_page_fits_a_phone_with_large_text(page, cluster):
-    page.set_viewport_size({"width": 360, "height": 700})
+@pytest.mark.parametrize(("width", "font_size"), [(360, 24), (320, 24), (375, 32), (320, 32)])
+def test_every_page_fits_a_phone_with_large_text(page, cluster, width, font_size):
+    page.set_viewport_size({"width": width, "height": 700})
     sign_in(page, cluster.servers[0].url, cluster.admin_kit, "cluster")
-    page.locator("html, nav").evaluate_all("all => all.map(one => one.style.fontSize = '24px')")
+    page.locator("html, nav").evaluate_all(
+        "(all, size) => all.map(one => one.style.fontSize = `${size}px`)", font_size
+    )
     for page_name in PAGE_NAMES:
         open_page(page, page_name)
-        assert page.evaluate("document.documentElement.scrollWidth") == 360, page_name
+        assert page.evaluate("document.documentElement.scrollWidth") == width, page_name
