@@ -177,7 +177,9 @@ def sort_member_ids(member_ids: Sequence[str] | None) -> tuple[str, ...] | None:
 
 def _is_uncommitted(model: Snapshot, release: Release) -> bool:
     published = get_record(model, keys.PUBLISHED, Published)
-    is_latest = release.version == published.version or release.model == published.model
+    # A restore renumbers the published version, but not the version of a release.
+    is_later = release.version > get_record(model, keys.COMMITTED, int)
+    is_latest = is_later or release.model == published.model
     return is_latest and has_uncommitted_updates(model, published.model)
 
 
@@ -194,12 +196,15 @@ def _refuse_uncommitted_release(model: Snapshot) -> None:
 
 
 def _drop_uncommitted_weights(model: Snapshot) -> Transaction:
-    """Drop the candidates, and the superseded releases whose updates the retirement rejects."""
+    """Drop the candidates, and the releases whose updates the retirement rejects."""
     releases = replace(get_releases(model), open_candidate=None, recommended_candidate=None)
+    # `retire_model` refuses this case, but a restore repeats a retirement on an earlier state.
+    if releases.current and _is_uncommitted(model, releases.current):
+        releases = replace(releases, current=None, steps=())
     deletes = [
         keys.build_key(keys.RETAINED_RELEASES, release.number)
         for release in list_retained_releases(model)
-        if release != releases.current and _is_uncommitted(model, release)
+        if _is_uncommitted(model, release)
     ]
     puts = {keys.RELEASES: encode_json(releases)}
     return Transaction(puts=puts, deletes=deletes, delete_prefixes=[keys.CANDIDATE_EVALUATIONS])
