@@ -36,9 +36,9 @@ A fixed penalty like the prototype's harms three real tasks. The first version u
 The guess was that the release has memorized the training rows, so that cross-validation rewards mere sharpening. The last row removes that
 reward and changes almost nothing, so it was not kept.
 
-## Results
+## First results
 
-`python benchmarks/scorers.py --cache DIRECTORY`, on seeds 3000 to 3002, which chose nothing. Each cell is the last release's test score, and the
+`python benchmarks/scorers.py --cache DIRECTORY --seeds 3000 3001 3002`, on seeds that chose nothing. Each cell is the last release's test score, and the
 scorer's gain ± its standard error over the seeds. The score is the AUC for `wages` and `strikes`, and otherwise the accuracy of the calibrated
 probabilities. The seeds are new, but only `strikes` had no run before the rule was chosen.
 
@@ -58,7 +58,32 @@ probabilities. The seeds are new, but only `strikes` had no run before the rule 
 | clinics, seeds 3000 to 3009 | 43.2, -0.1 ± 0.4 | 67.2, +0.3 ± 0.3 | 0.665 to 0.652 | 1.2% |
 
 `clinics` got seven more seeds because its first three were negative. The members of `ratings` have as few as 9 test rows, so one row can be over 5 points.
-The benchmark measures neither the comparison with a previous scorer nor the gain over a local model.
+
+## Results on the final aggregation
+
+The same benchmark with the aggregation of 0.5.0, on the unused seeds 4100 to 4102. The last two columns are the score of the members' own models, and the scorer's gain over it.
+An own model starts from the initial weights, trains with the pooled baseline's AdamW, keeps the checkpoint with the lowest validation loss, and is calibrated. That recipe was not tuned.
+The worst 10% are chosen for each model separately.
+
+| Task | Worst 10% | Mean | Log loss | Members over 5 points lower | Worst 10% alone | Mean alone |
+|---|---|---|---|---|---|---|
+| wages | 63.1, +0.2 ± 0.2 | 73.9, +0.7 ± 0.2 | 0.486 to 0.238 | 0.0% | 45.4, +18.0 ± 2.5 | 70.6, +4.1 ± 0.8 |
+| flights | 54.6, +18.9 ± 1.7 | 79.3, +11.4 ± 0.4 | 0.558 to 0.274 | 0.0% | 87.4, -14.0 ± 1.6 | 96.9, -6.3 ± 0.6 |
+| bookings | 74.4, -0.1 ± 0.0 | 95.3, +0.2 ± 0.1 | 0.187 to 0.156 | 0.0% | 76.1, -1.8 ± 3.7 | 96.2, -0.8 ± 0.4 |
+| votes | 63.3, -0.1 ± 0.1 | 69.8, -0.0 ± 0.1 | 0.735 to 0.740 | 0.7% | 36.4, +26.8 ± 2.8 | 58.4, +11.4 ± 1.3 |
+| stops | 53.6, +1.6 ± 0.5 | 67.9, +1.1 ± 0.2 | 0.607 to 0.592 | 1.7% | 52.4, +2.8 ± 0.5 | 68.3, +0.7 ± 0.2 |
+| diamonds | 77.2, +1.0 ± 0.4 | 88.6, +0.6 ± 0.1 | 0.284 to 0.265 | 0.0% | 63.7, +14.5 ± 2.4 | 84.3, +4.9 ± 0.2 |
+| ratings | 39.4, +5.0 ± 0.5 | 64.3, +3.6 ± 0.2 | 0.635 to 0.602 | 8.9% | 42.5, +1.9 ± 1.1 | 65.9, +1.9 ± 0.2 |
+| rodents | 67.7, +4.0 ± 1.2 | 75.7, +3.7 ± 0.1 | 0.702 to 0.605 | 0.0% | 60.2, +11.4 ± 0.5 | 74.1, +5.3 ± 0.3 |
+| clinics | 43.5, -0.2 ± 0.2 | 66.8, +0.1 ± 0.3 | 0.694 to 0.675 | 2.0% | 43.4, -0.1 ± 2.2 | 67.8, -0.8 ± 0.9 |
+| lectures | 57.2, +0.3 ± 0.2 | 77.3, +1.1 ± 0.2 | 0.643 to 0.616 | 0.7% | 58.1, -0.6 ± 0.9 | 79.4, -1.0 ± 0.3 |
+| strikes | 75.2, +1.4 ± 1.0 | 79.0, +3.0 ± 1.0 | 0.587 to 0.374 | 0.0% | 75.6, +1.0 ± 0.8 | 81.5, +0.4 ± 0.2 |
+
+The guess was that the scorer would beat every own model. It does not: in `flights` it is 14 points behind for the worst 10%, and in `lectures` and `bookings` about 1 point on average.
+A single experiment passed the own model's recipe as the `refit` function, so that it started from the release. In `flights`, the worst 10% then scored 88.7 and 90.0 on seeds 4100 and 4101, against
+86.6 and 88.1 alone, and the means were 97.8 and 97.6, against 96.8 and 96.9. The third seed did not finish in its time limit, and no other task was tried, so the default stays the last layer.
+
+The benchmark does not measure the comparison with a previous scorer.
 
 ## The interval
 
