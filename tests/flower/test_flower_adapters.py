@@ -372,6 +372,12 @@ def test_common_names_of_the_auc_give_the_primary_metric(name):
     }
 
 
+def test_the_auc_is_kept_after_16_other_scores():
+    others = {f"score-{index}": 0.5 for index in range(16)}
+    evaluation = adapter.metrics.create_evaluation((0.5, 10, others | {"auc": 0.6}), None)
+    assert evaluation.metrics.get("auc") == 0.6
+
+
 @pytest.mark.parametrize("metrics", [{"auc": 0.6, "val_auc": 0.7}, {"pr_auc": 0.2}])
 def test_other_scores_do_not_replace_the_auc(metrics):
     assert adapter.metrics.create_evaluation((0.5, 10, metrics), None).metrics == metrics

@@ -317,6 +317,8 @@ NOISE_FUNCTIONS = {
     "normal": lambda x: torch.normal(x, 1.0),
     "normal-in-place": lambda x: x + torch.empty_like(x).normal_(),
     "log-normal": lambda x: x * torch.empty_like(x).log_normal_(),
+    "gumbel-softmax": nn.functional.gumbel_softmax,
+    "initializer": lambda x: x + nn.init.normal_(torch.empty_like(x)),
 }
 
 
@@ -329,6 +331,21 @@ def test_a_trace_of_other_training_noise_is_refused(name, noise_name):
     assert evaluate(convert(model)).loss == pytest.approx(evaluate(model).loss)
     with pytest.raises(InvalidModelError, match=r"call eval\(\) before"):
         evaluate(convert(model.train()))
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("has_statistics", [False, True])
+@pytest.mark.parametrize("name", ["trace", "copy", "unflatten"])
+def test_a_graph_that_updates_instance_statistics_is_refused(name, has_statistics):
+    convert, norm = GRAPH_CONVERTERS[name], nn.InstanceNorm1d(2, track_running_stats=has_statistics)
+    model = nn.Sequential(nn.Unflatten(1, (2, 4)), norm, nn.Flatten(), create_model()).eval()
+    expected_loss = pytest.approx(evaluate(model).loss)
+    assert evaluate(convert(model)).loss == expected_loss
+    if has_statistics:
+        with pytest.raises(InvalidModelError, match=r"instance_norm.*call eval\(\) before"):
+            evaluate(convert(model.train()))
+    else:
+        assert evaluate(convert(model.train())).loss == expected_loss
 
 
 class SamplingLayer(nn.Module):

@@ -39,7 +39,8 @@ def create_evaluation(result: EvaluateResult, accuracy_key: str | None) -> Evalu
         )
     uses_local_tensors = bool(metrics.pop("uses_local_tensors", False))
     # Without this name, the headline would be the accuracy, which hides a rare class.
-    if "auc" not in metrics and (auc := _pop_metric(dict(metrics), None, _AUC_KEYS)) is not None:
+    # It comes first, so that MAX_METRIC_COUNT does not omit it.
+    if (auc := _pop_metric(dict(metrics), None, _AUC_KEYS)) is not None:
         metrics = {"auc": auc, **metrics}
     scores = (
         (name, float(value))

@@ -10,7 +10,7 @@ from torch import fx, nn
 
 from layerfair.errors import InvalidModelError
 
-_MODE_ARGUMENT_NAMES = ("train", "training", "dropout_p")
+_MODE_ARGUMENT_NAMES = ("train", "training", "use_input_stats", "dropout_p")
 _PROBABILITY_ARGUMENT_NAMES = ("p", "dropout", "dropout_p")
 _SAMPLING_HINT = (
     ". If the model must sample in evaluation mode too, set model.layerfair_allow_sampling = True"
@@ -35,7 +35,8 @@ def _is_sampling_operator(name: str) -> bool:
 
 
 def _is_training_operation(name: str, arguments: Mapping[str, Any], is_random: bool) -> bool:
-    if "batch_norm" in name and arguments.get("running_mean") is None:
+    is_normalization = "batch_norm" in name or "instance_norm" in name
+    if is_normalization and arguments.get("running_mean") is None:
         return False  # Without running statistics, both modes use the batch's.
     if flags := [arguments[key] for key in _MODE_ARGUMENT_NAMES if key in arguments]:
         is_enabled = isinstance(flags[0], int | float) and bool(flags[0])
@@ -48,16 +49,18 @@ def _iterate_fx_operations(graph: fx.Graph) -> Iterator[tuple[str, dict[str, Any
         if schema := getattr(node.target, "_schema", None):
             name = str(node.target)
             arguments = {argument.name: argument.default_value for argument in schema.arguments}
+            is_random = torch.Tag.nondeterministic_seeded in getattr(node.target, "tags", ())
         elif inspect.isfunction(node.target):  # `symbolic_trace` keeps torch.nn.functional.
             name = node.target.__name__
             arguments = dict.fromkeys(inspect.signature(node.target).parameters)
+            is_random = name == "gumbel_softmax" or _is_sampling_operator(name)
         else:
             if node.op in ("call_function", "call_method"):  # A built-in has no signature.
                 name = getattr(node.target, "__name__", str(node.target))
                 yield name, dict(node.kwargs), _is_sampling_operator(name)
             continue
         arguments |= dict(zip(arguments, node.args, strict=False)) | dict(node.kwargs)
-        yield name, arguments, torch.Tag.nondeterministic_seeded in getattr(node.target, "tags", ())
+        yield name, arguments, is_random
 
 
 def _iterate_script_operations(graph: Any) -> Iterator[tuple[str, dict[str, Any], bool]]:
