@@ -16,7 +16,7 @@ Features that are newer than a fix, such as named models, were the first thing t
 | The same | Flower clients that name it `AUC` or `roc_auc` | It was not the primary metric. [Fixed](bugs/flower-auc-under-another-name.md). |
 | [Large text on a phone](bugs/dashboard-six-faults.md) | 320 px with 24 px text, and 375 px with 32 px | **Open.** Every page is 15 and 71 px too wide. The test's 360 px with 24 px fits. The cause was not found. |
 
-The three new fixes are the tester's own, and have had no second tester. A value that `torch.fx` drew once while tracing is a constant, and is not detected.
+The three new fixes are the tester's own; [another tester](#the-remaining-fixes) tried them. A value that `torch.fx` drew once while tracing is a constant, and is not detected.
 
 ## What held
 
@@ -45,15 +45,43 @@ The three new fixes are the tester's own, and have had no second tester. A value
 | [CPU starvation](bugs/cpu-starvation-stops-rounds.md) | `test_timeouts.py` | | Three servers and 24 busy loops on two cores: rounds of 31 and 35 s, and 53 s with one server killed. |
 | [The dashboard](bugs/dashboard-six-faults.md) | Seven tests, which pass in Chromium | | Recall at an alert rate, with a failed, an absent and a one-class member, a negative loss, and two rollbacks. A late evaluation showed after 4 s. No other comparison was tried. |
 
-## No other input tried
+## The remaining fixes
 
-| Checks | Bugs |
+Another model tester tried the remaining fixes and the three new ones, with four cores. It disabled none. The first tester had disabled those for dropped transfers,
+SIGTERM, the export's format, defragmentation, local tensors and the repeated candidate.
+
+| Fix | Other inputs | Result |
+|---|---|---|
+| [The first release](bugs/first-release-worse-than-initial-model.md) | Eight harmful loss curves, five attendances and two intervals, in `FairAggregator` | **Open.** It held in all 192 runs with full attendance. With 10% or 25%, a worse version was released in 60 of 128. |
+| [Graphs with noise](bugs/normal-noise-taken-for-normalization.md) | 12 normalizations and 7 kinds of noise, in three kinds of graph | **Fixed again.** InstanceNorm with statistics, and `gumbel_softmax` and `nn.init.normal_` in `torch.fx`, were accepted. |
+| [Flower's AUC](bugs/flower-auc-under-another-name.md) | 17 sets of metrics | **Fixed again.** `auc` was omitted after 16 other scores. `ROC-AUC`, `auc_roc` and an integer AUC are not recognized. |
+| [Tiny probabilities](bugs/tiny-probabilities-tie.md) | Sigmoid and softmax, four precisions, and logits around -80 to 20, against scikit-learn | Held near 0. Float64 sigmoids of logits around 20 tie, as float32 ones do: 0.5 instead of 0.936. |
+| [Expired local tensors](bugs/rollback-keeps-broken-local-tensors.md) | A float64 module with local BatchNorm, and a truncated, an empty and a deleted file | The first two were refused. **A file that was deleted by hand is silently replaced by the next one.** |
+| [A new member's local tensors](bugs/new-member-starts-untrained.md) | The same module, and a rollback to before it joined | Held. They came from the restored version. |
+| [`--accept-rollback`](bugs/accepted-rollback-reuses-versions.md) | One server, and two of three. The command twice, a kill during the start, a named model, and a revoked administrator | Held. Only 503 before the restore; then higher versions, and 401 for both revoked kits. |
+| [A reused path](bugs/reused-path-links-rehearsal.md) | Production restored to a renamed rehearsal's path, and then to the deleted source's path, while the rehearsal changed its access list | Held. Only production's revocation counted, and no administrator of the rehearsal appeared. |
+| [`islice` and `zip`](bugs/sliced-rounds-discard-completed-training.md) | Seven forms, with a reused iterator, a step of 2 and `strict=True` | Held. A training was uploaded exactly if the iterator was called again. |
+| [Ties](bugs/one-member-unties-weights.md) and [buffers](bugs/one-member-changes-constant-buffer.md) | Models that 0.1.0, 0.2.0 and 0.3.0 imported and trained: three tied tensors of 280,000 values, a second tie, and a frozen BatchNorm | Held. Every server refused one differing value, and one member of seven changed no constant buffer. |
+| [The upgrade from 0.3](bugs/disk-reverted-within-a-record-votes.md) | Three servers killed and upgraded in turn during uploads, and then one killed again | Held. All 47 acknowledged updates were committed. No disk was reverted. |
+| [Dropped transfers](bugs/dropped-transfers-hold-slots.md), [long polls](bugs/waiting-readers-starve-training.md) | 12 silent connections of each of seven kinds, with ranges, evaluations, one update ID and two models | Held. An upload, a download and a poll together took at most 4.1 s, with no 429. |
+| [SIGTERM](bugs/local-cluster-hangs-on-sigterm.md) | 20 signals, SIGINT too, and a paused and a killed server | Held. It exited within 6 s and left no process. Three earlier signals came before any server had started. |
+| [Defragmentation and prerequisites](etcd-defects.md) | etcd 3.5.30 at a quota of 6 MiB, with two kills when a defragmentation was logged. Stubs that print five other versions | Held. All 304 acknowledged keys were on each server. Each version was refused with its cause. |
+| [A repeated candidate](bugs/replaced-model-repeats-candidate.md) | `model replace` on a server, which was killed after the first loss | Held. The good version was proposed once, and the fourth candidate won. |
+| `decided_version` | A server and `FairAggregator` in the same 33 rounds, with won, lost and unanswered candidates, and delays of 0 and 2 rounds | Equal in every round. |
+| [Sketched lengths](bugs/sketched-step-size-error.md) | Correlated updates that reverse, two groups, heavy tails, and half attendance for 30 rounds | At most 1.2%, within the known issue's 2%. |
+
+The two second fixes have had no other tester. No other input was tried for [the export's format](bugs/export-lacks-format.md), rule 1 of the releases, or the advice on `ca.pem`.
+
+## Whether the open findings had a failed attempt
+
+| Finding | Its record |
 |---|---|
-| Off and script | [Dropped transfers](bugs/dropped-transfers-hold-slots.md), with 24 MB; [SIGTERM](bugs/local-cluster-hangs-on-sigterm.md); [the export's format](bugs/export-lacks-format.md) |
-| Off | [Defragmentation](etcd-defects.md); [expired local tensors](bugs/rollback-keeps-broken-local-tensors.md); [a new member's](bugs/new-member-starts-untrained.md); [a repeated candidate](bugs/replaced-model-repeats-candidate.md) |
-| Script | [Long polls](bugs/waiting-readers-starve-training.md); etcd's upgrade prerequisites; [untied weights](bugs/one-member-unties-weights.md) and [constant buffers](bugs/one-member-changes-constant-buffer.md), but not in a model from before 0.4.0; [sketched lengths](bugs/sketched-step-size-error.md) |
-| Read | One `decided_version` for servers and simulator; rule 1 of the releases; the advice on `ca.pem` |
-| None | [`--accept-rollback`](bugs/accepted-rollback-reuses-versions.md); [a reused path](bugs/reused-path-links-rehearsal.md); [the first release](bugs/first-release-worse-than-initial-model.md); [`islice`](bugs/sliced-rounds-discard-completed-training.md) |
+| [A narrow cone](bugs/narrow-cone-blocks-layer.md) | A measured attempt, which only moved the threshold. |
+| [A damaged leader](bugs/damaged-leader-and-its-copy-serve.md) | None for the open part. The failed attempt concerns the part that is fixed, and the repair that it names was not built. |
+| [Tiny updates](bugs/tiny-update-conflicts.md) | None. It names a fix that was not built, and the guarantee was redefined. |
+| [Sketched lengths](bugs/sketched-step-size-error.md) | Two fixes that reduced the error, and no attempt at the remainder. |
+
+None of the four argues that no fix exists.
 
 The script of [tiny updates](bugs/tiny-update-conflicts.md) still fails, as the known issues say. That of [exact accuracies](bugs/anonymous-report-exact-accuracy.md)
 fails because it takes any unrounded mean for a leak. The mean is now that of the rounded scores, and the worst member read 0.712 for 0.7125.
