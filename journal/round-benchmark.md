@@ -50,9 +50,77 @@ downloads are complete. Uploads and downloads therefore never overlap, with no o
 the machines. `--close-delay` pauses the rounds through the administrator's API. Holding back the last
 update would need no credential, but the close would still follow an acknowledgement at once.
 
-## 0.4.0 (cd14299) against 0.5.0 (9ac35c2)
+## The CPU roofline
 
-[Performance](../docs/performance.md#the-reference-load-on-one-machine) has the command.
+It is computed from the measured cost per byte of copies, encryption, hashing, erasure coding and writes, for nine servers. An upload needs 27 ms, so 400 need 11 core-s.
+The Gram matrix needs about 10 core-s at 128 integer products a cycle, one pass 0.6, and building the model under 0.1. The sum, about 21 core-s, omits metadata, supervision and downloads.
+
+## 0.4.0 (cd14299) against 0.5.0 (36f4af1)
+
+[Performance](../docs/performance.md#the-reference-load-on-one-machine) has the command. Three alternating runs each, on an otherwise idle 32-core AMD EPYC VM
+with 128 GiB on a shared host. All 24 models matched the float64 reference (largest error 0.60 of the tolerance). In round 4, the coordinator and one more server
+were killed 0.56-0.69 s after the close, so that round's uploads say nothing about a failure.
+
+Healthy rounds 2 and 3:
+
+| Median (range) | cd14299 | 36f4af1 | Ratio of medians | Ranges overlap |
+|---|---|---|---|---|
+| Servers' CPU (core-s) | 325 (286-352) | 273 (227-282) | 0.84 | no |
+| Close to publication (s) | 4.46 (4.04-5.41) | 3.79 (2.89-4.51) | 0.85 | yes |
+| Close to first response (s) | 4.54 (4.13-5.48) | 3.88 (2.97-4.58) | 0.85 | yes |
+| Close to whole download (s) | 5.06 (4.52-5.88) | 4.87 (3.41-5.23) | 0.96 | yes |
+| Acknowledgement p99 (s) | 2.77 (1.00-9.49) | 3.71 (1.09-5.04) | 1.34 | yes |
+| Uploads (s) | 17.36 (12.18-25.51) | 16.97 (12.34-26.93) | 0.98 | yes |
+| Whole round (s) | 22.84 (17.45-31.68) | 22.52 (16.92-30.99) | 0.99 | yes |
+| Peak memory of a server (GB) | 2.03 (1.52-2.19) | 1.97 (1.59-2.02) | 0.97 | yes |
+
+Round 4, with two servers killed:
+
+| Median (range) | cd14299 | 36f4af1 | Ratio of medians | Ranges overlap |
+|---|---|---|---|---|
+| Servers' CPU (core-s) | 368 (367-382) | 302 (266-348) | 0.82 | no |
+| Close to publication (s) | 11.64 (11.48-14.01) | 8.46 (8.06-11.10) | 0.73 | no |
+| Close to first response (s) | 11.74 (11.57-14.14) | 8.61 (8.17-11.22) | 0.73 | no |
+| Close to whole download (s) | 12.17 (12.03-14.63) | 9.22 (9.00-12.04) | 0.76 | yes |
+| Acknowledgement p99 (s) | 5.82 (4.49-9.70) | 4.40 (2.59-8.54) | 0.76 | yes |
+| Uploads (s) | 18.67 (16.71-22.35) | 16.48 (13.35-22.50) | 0.88 | yes |
+| Whole round (s) | 31.20 (29.02-37.46) | 25.79 (23.04-35.06) | 0.83 | yes |
+| Peak memory of a server (GB) | 1.99 (1.99-2.11) | 2.01 (1.99-2.18) | 1.01 | yes |
+
+Every target is missed. The CPU time fell 1.2 times, against a target of 3. A healthy round's first response came 1.2 times as soon, against 2.5, which is within the spread, and
+the whole download is a tie. With two servers killed, that download took 76% of the time of 0.4.0, against 40%.
+In the order of execution, the vCPUs waited 226, 73, 30, 7, 3 and 2 s for the host, in runs of about 5,400 core-s. That favors 36f4af1 in the first two pairs.
+
+| Commit | Run | Round | Servers' CPU (core-s) | Close to publication (s) | Close to first response (s) | Close to whole download (s) | Acknowledgement p99 (s) | Uploads (s) | Whole round (s) | Peak memory of a server (GB) |
+|---|---|---|---|---|---|---|---|---|---|---|
+| cd14299 | 1 | 1 | 322.21 | 3.41 | 3.51 | 4.66 | 2.35 | 18.79 | 25.27 | 1.32 |
+| cd14299 | 1 | 2 | 327.96 | 4.60 | 4.68 | 5.20 | 1.51 | 14.93 | 20.46 | 1.59 |
+| cd14299 | 1 | 3 | 348.04 | 4.52 | 4.60 | 5.35 | 5.57 | 19.78 | 25.23 | 2.00 |
+| cd14299 | 1 | 4 | 382.00 | 14.01 | 14.14 | 14.63 | 9.70 | 22.35 | 37.46 | 1.99 |
+| 36f4af1 | 1 | 1 | 200.35 | 2.28 | 2.52 | 3.33 | 1.23 | 12.00 | 15.47 | 1.31 |
+| 36f4af1 | 1 | 2 | 275.49 | 4.20 | 4.33 | 5.23 | 4.53 | 17.17 | 22.74 | 1.69 |
+| 36f4af1 | 1 | 3 | 275.81 | 3.80 | 3.91 | 4.87 | 3.57 | 14.47 | 19.92 | 2.02 |
+| 36f4af1 | 1 | 4 | 347.72 | 11.10 | 11.22 | 12.04 | 8.54 | 22.50 | 35.06 | 1.99 |
+| cd14299 | 2 | 1 | 245.13 | 3.03 | 3.12 | 3.64 | 1.62 | 13.31 | 17.21 | 1.28 |
+| cd14299 | 2 | 2 | 285.61 | 4.29 | 4.38 | 4.85 | 1.00 | 12.18 | 17.45 | 1.52 |
+| cd14299 | 2 | 3 | 352.13 | 4.41 | 4.48 | 4.93 | 9.49 | 25.34 | 30.91 | 2.19 |
+| cd14299 | 2 | 4 | 366.76 | 11.48 | 11.57 | 12.03 | 4.49 | 16.71 | 29.02 | 2.11 |
+| 36f4af1 | 2 | 1 | 196.55 | 2.07 | 2.18 | 2.87 | 1.08 | 12.30 | 15.39 | 1.25 |
+| 36f4af1 | 2 | 2 | 226.96 | 3.25 | 3.36 | 3.85 | 1.09 | 12.34 | 16.92 | 1.59 |
+| 36f4af1 | 2 | 3 | 281.91 | 3.77 | 3.85 | 4.86 | 5.04 | 22.51 | 27.76 | 1.94 |
+| 36f4af1 | 2 | 4 | 266.10 | 8.46 | 8.61 | 9.22 | 2.59 | 13.35 | 23.04 | 2.01 |
+| cd14299 | 3 | 1 | 227.66 | 3.08 | 3.16 | 3.63 | 1.27 | 11.76 | 15.59 | 1.21 |
+| cd14299 | 3 | 2 | 322.19 | 5.41 | 5.48 | 5.88 | 3.83 | 25.51 | 31.68 | 2.07 |
+| cd14299 | 3 | 3 | 304.52 | 4.04 | 4.13 | 4.52 | 1.71 | 12.85 | 17.73 | 2.06 |
+| cd14299 | 3 | 4 | 368.50 | 11.64 | 11.74 | 12.17 | 5.82 | 18.67 | 31.20 | 1.99 |
+| 36f4af1 | 3 | 1 | 176.59 | 2.15 | 2.25 | 3.01 | 1.12 | 11.68 | 14.82 | 1.32 |
+| 36f4af1 | 3 | 2 | 261.42 | 2.89 | 2.97 | 3.41 | 3.85 | 26.93 | 30.99 | 2.01 |
+| 36f4af1 | 3 | 3 | 270.56 | 4.51 | 4.58 | 5.10 | 3.11 | 16.77 | 22.30 | 2.02 |
+| 36f4af1 | 3 | 4 | 302.34 | 8.06 | 8.17 | 9.00 | 4.40 | 16.48 | 25.79 | 2.18 |
+
+## An earlier comparison: 0.4.0 against 9ac35c2
+
+The command was the same.
 Three alternating runs each, with no warm-up run, on an otherwise idle 32-core AMD EPYC VM with 128 GiB on a shared host, with etcd 3.4.23.
 All six runs exited 0, and all 24 models matched the float64 reference (largest error 0.60 of the tolerance).
 In round 4, the coordinator and one more server were killed 0.55-0.74 s after the close.
@@ -121,11 +189,6 @@ In round 4, the coordinator and one more server were killed 0.55-0.74 s after th
 - Round 3's acknowledgement p99 is worse at 9ac35c2 in every pair: 7.2, 7.9 and 3.7 s against 5.8, 5.6 and 1.2 s. Round 2's is better in every pair. The cause was not investigated.
 - Round 4's uploads and acknowledgements precede the kills, so they say nothing about uploads during a failure.
 - Members request only headers, and the whole download is one observer's. Later commits were not measured.
-
-### The CPU roofline
-
-It is computed from the measured cost per byte of copies, encryption, hashing, erasure coding and writes, for nine servers. An upload needs 27 ms, so 400 need 11 core-s.
-The Gram matrix needs about 10 core-s at 128 integer products a cycle, one pass 0.6, and building the model under 0.1. The sum, about 21 core-s, omits metadata, supervision and downloads.
 
 ## An earlier comparison: 0.4.0 against af317ba
 
