@@ -18,17 +18,17 @@ The baselines ran on 3293254b. The policy was fixed before any of its results on
 
 So 0.5.0 protects absent groups and follows shifts, but at the end of an ordinary run its worst 10% are no better off than in 0.4.0.
 
-**Not run,** for lack of CPU time: `large`, the runs through servers, the tuned baselines, and `wabash-short` with the attacks negate, scale, inflate-negate, late-invert, late-negate, late-scale, and `wabash-adamw` with the attacks negate, scale, inflate-negate, late-invert, late-negate, late-scale.
+**Not run,** for lack of CPU time: `large`, the runs through servers, the tuned baselines, and `wabash-adamw` with the attack late-scale.
 
-Changes are paired, in points, ± the standard error. Bold marks one outside the 95% interval of a paired t-test. Of the 512 changes in the
-[full tables](#all-changes-against-040), 12 are below it and 21 above. Chance gives up to 13 on each side, and this test misses a large change on one seed.
+Changes are paired, in points, ± the standard error. Bold marks one outside the 95% interval of a paired t-test. Of the 556 changes in the
+[full tables](#all-changes-against-040), 12 are below it and 21 above. Chance gives up to 14 on each side, and this test misses a large change on one seed.
 
 | Mean over | Release: worst 10% | Release: mean | Latest: worst 10% | Latest: mean |
 | --- | --- | --- | --- | --- |
 | Tasks (32) | -0.2 ± 0.3 | -0.1 ± 0.0 | +0.5 ± 0.3 | **+0.2 ± 0.0** |
 | Late members (6) | -0.5 ± 0.8 | -0.0 ± 0.1 | +0.5 ± 0.2 | -0.0 ± 0.1 |
 | Shifts (6) | **+9.2 ± 1.8** | **+15.0 ± 0.9** | **-2.9 ± 0.5** | **-1.0 ± 0.3** |
-| Attacks (78) | -0.2 ± 0.2 | +0.0 ± 0.0 | -0.1 ± 0.1 | -0.0 ± 0.0 |
+| Attacks (89) | -0.2 ± 0.2 | +0.0 ± 0.0 | -0.1 ± 0.2 | -0.0 ± 0.0 |
 
 ### Absent groups
 
@@ -75,7 +75,7 @@ The losses of `five-percent-drift-430` are 12.4, 0.1, 0.6, 1.1 and 23.9. Both hi
 ### The trade-off under drift
 
 The stand-in's length in Polyak steps, changed in a copy of the source after the runs above. A longer one costs the present members almost nothing,
-and gains nothing beyond noise, so the length does not explain the remaining loss.
+and gains nothing beyond noise, except perhaps in `five-percent-drift-430` (2.9 ± 2.0, paired).
 
 | Loss / Present | 0.4.0 | Length 1 | Length 4, the default | Length 16 | Present, FedAvg |
 | --- | --- | --- | --- | --- | --- |
@@ -177,7 +177,7 @@ The latest version's worst 10% minus the release's, as the mean of rounds 5, 10,
 
 ### Dishonest members
 
-Against the same task with an honest member, the release's worst 10% lose over 2 points in 7 of 70 cases, and up to 4.6. The latest version's lose up to 5.6,
+Against the same task with an honest member, the release's worst 10% lose over 2 points in 7 of 79 cases, and up to 4.6. The latest version's lose up to 5.6,
 and a late member up to 14.3. In 0.4.0, they lose over 2 in 5 of these cases, and the three maxima are 3.7, 6.8 and 16.7. These are the cases with any cost over 2:
 
 | Task | Attack | Release: worst 10% | Latest: worst 10% | Late member |
@@ -346,10 +346,21 @@ False references, from `benchmarks/absence_attacks.py`:
 | `digits-40-join-300+late-scale` | 89.7 ± 1.0 | -0.8 ± 0.7 | -0.0 ± 0.1 | -1.4 ± 1.0 | -0.1 ± 0.1 | -7.2 ± 6.0 |
 | `wabash-short+honest` | 83.2 ± 1.1 | -0.5 ± 1.5 | +0.0 ± 0.2 | -0.3 ± 0.9 | -0.0 ± 0.1 |  |
 | `wabash-short+invert` | 82.7 ± 1.0 | +0.3 ± 1.7 | +0.1 ± 0.2 | +0.7 ± 1.4 | +0.1 ± 0.2 |  |
+| `wabash-short+negate` | 82.6 ± 1.0 | +0.1 ± 1.6 | +0.1 ± 0.2 | +0.1 ± 1.2 | +0.1 ± 0.2 |  |
 | `wabash-short+negate-scaled` | 82.7 ± 0.8 | -0.3 ± 1.0 | -0.0 ± 0.1 | -0.1 ± 0.9 | -0.0 ± 0.1 |  |
+| `wabash-short+scale` | 83.2 ± 0.9 | -0.3 ± 1.5 | -0.1 ± 0.2 | +0.4 ± 1.1 | +0.0 ± 0.1 |  |
+| `wabash-short+inflate-negate` | 83.6 ± 0.9 | -0.2 ± 1.3 | +0.1 ± 0.1 | +0.3 ± 0.9 | +0.1 ± 0.1 |  |
+| `wabash-short+late-invert` | 81.6 ± 1.9 | -0.7 ± 0.7 | -0.1 ± 0.1 | -0.4 ± 0.3 | -0.0 ± 0.0 |  |
+| `wabash-short+late-negate` | 83.3 ± 1.1 | +0.3 ± 1.7 | +0.1 ± 0.2 | +0.6 ± 1.2 | +0.1 ± 0.1 |  |
+| `wabash-short+late-scale` | 82.7 ± 1.5 | -0.6 ± 1.8 | -0.1 ± 0.2 | +0.3 ± 1.0 | +0.0 ± 0.1 |  |
 | `wabash-adamw+honest` | 75.9 ± 4.1 | -1.2 ± 2.5 | -0.2 ± 0.2 | -0.8 ± 1.8 | -0.2 ± 0.2 |  |
 | `wabash-adamw+invert` | 73.2 ± 3.5 | -1.4 ± 2.1 | -0.5 ± 0.4 | -1.5 ± 1.4 | **-0.5 ± 0.2** |  |
+| `wabash-adamw+negate` | 74.2 ± 4.0 | -2.0 ± 2.2 | -0.3 ± 0.2 | -1.2 ± 1.8 | -0.3 ± 0.2 |  |
 | `wabash-adamw+negate-scaled` | 73.6 ± 3.5 | -2.9 ± 1.9 | -0.5 ± 0.2 | -0.8 ± 1.4 | -0.3 ± 0.2 |  |
+| `wabash-adamw+scale` | 77.2 ± 2.8 | -0.3 ± 1.2 | -0.1 ± 0.1 | -1.0 ± 1.6 | -0.3 ± 0.2 |  |
+| `wabash-adamw+inflate-negate` | 77.7 ± 2.4 | -0.1 ± 1.1 | +0.1 ± 0.2 | -0.2 ± 1.5 | -0.1 ± 0.1 |  |
+| `wabash-adamw+late-invert` | 75.0 ± 3.9 | -0.7 ± 2.2 | -0.1 ± 0.1 | -0.0 ± 1.7 | -0.0 ± 0.1 |  |
+| `wabash-adamw+late-negate` | 75.6 ± 4.1 | -1.1 ± 2.4 | -0.2 ± 0.2 | -0.7 ± 1.6 | -0.2 ± 0.1 |  |
 
 ## Policy version 6 against release 0.3.0
 
