@@ -58,8 +58,17 @@ Versions 1 and 2 of the large model matched the float64 computation in each run.
 | 3 | 0.290, 0.342 | 0.662, 2.23 | 6.5 | 16 | 3.1-4.7 |
 
 The goal of 2 is missed. With so few rounds, the p99 is about the maximum. Its cause was not profiled: the members saturate the cores, and
-that disk [stalls for seconds](acknowledgement-stalls.md) during the uploads. So few rounds finished because the
-[small model's uploads came last](bugs/small-model-uploads-starve.md), which the time from close to download does not include.
+that disk [stalls for seconds](acknowledgement-stalls.md) during the uploads. The [small model's uploads came last](bugs/small-model-uploads-starve.md),
+which the time from close to download does not include. These runs of 7927428b have the fix of that order, and all nine versions of the large model were verified:
+
+| Run | Alone: median, p99 (s) | Beside: median, p99 (s) | Ratio of p99 | Small rounds beside | Large model's close to publication (s) |
+|---|---|---|---|---|---|
+| 1 | 0.293, 0.430 | 1.274, 3.38 | 7.9 | 17 | 3.2-5.9 |
+| 2 | 0.289, 0.361 | 1.020, 3.65 | 10 | 14 | 3.0-4.5 |
+| 3 | 0.291, 0.363 | 0.787, 7.82 | 22 | 14 | 3.2-4.3 |
+
+Wrong guess: that the order explained the low number of rounds. With the fix, no more rounds finish, and the median is higher. The two series did not alternate, and the host
+was busier in the second: the vCPUs waited 406, 251 and 153 s for it, against 67, 15 and 114 s.
 
 Wrong guess: that a large model with 6 members could stand in for the reference load. It never queues an upload.
 

@@ -8,6 +8,7 @@
 A small model's whole update is shorter than a large one's first batch, so it came last for as long as any large upload was queued.
 
 **Fix.** The priority is the model's size less the processed bytes. The order within one model is the same.
+The benchmark [did not improve](../several-models.md#beside-the-reference-load), so this order was not the only cause of its few rounds.
 
 **Cost.** A large model's uploads wait for a smaller model's burst.
 
