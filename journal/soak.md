@@ -169,3 +169,25 @@ processes' memory went from 411 to 418 MB, and descriptors and scratch space sta
 With that confirmation, 10,000 rounds took 113 minutes on an overloaded machine, with 99 faults and 30,001 acknowledged updates. The audit found
 no violation. From round 6,000, the medians of the first and last quarter were 396 and 397 MB for the Python processes, 293 and 288 for
 descriptors, and 183 kB for scratch space.
+
+## The runs of 0.5.0
+
+The command above ran 20,002 rounds at 3293254 in 112 minutes, on a RAM disk, beside other work. It had 100 faults and 59,956 acknowledged updates, and its audit found no violation.
+
+| Server 1, rounds 6,000 to 20,000 | First quarter's median | Last quarter's | Maximum | Slope per round |
+|---|---|---|---|---|
+| Python processes' memory | 460 MB | 470 MB | 531 MB | +1.2 kB |
+| etcd's memory | 87 MB | 90 MB | 113 MB | +0.2 kB |
+| Descriptors | 420 | 432 | 471 | +0.001 |
+| Scratch space, with `spare-shards/` | 2.6 MB | 1.8 MB | 11.6 MB | +87 B |
+| Shards other than the archive | 1.2 MB | 1.2 MB | 2.4 MB | -1 B |
+| Metadata directory | 205 MB | 206 MB | 271 MB | +0.3 kB |
+| Archive shards and index (kept for ever) | 61 MB | 139 MB | | +7.5 kB |
+
+- By 2,000 rounds, the Python processes' medians were 448, 456, 463, 463, 458, 466, 468, 479, 470 and 471 MB. The rise of 2% is about what
+  the coordinator's role adds, so this run cannot tell it from a leak of 1 kB a round. That would be 60 MB a year with ten-minute rounds.
+- Wrong guess: that scratch space leaked, as its medians rose from 0.2 to 9.7 MB by round 16,000. `scratch/` itself had 184 kB at round 19,000, as at the start. The rest was in
+  `spare-shards/`, where the shards of merged archive segments wait for 15 minutes.
+
+The later fixes of the servers ran only 2,502 rounds, at fb5459c, with 12 faults, 7,540 acknowledged updates and no violation. From round 500, the quarters' medians were 441 and 440
+descriptors, 179 and 184 kB of scratch space, and 446 and 456 MB of memory, like those of the long run's warm-up.

@@ -25,3 +25,8 @@ A test that starts a process only to run a command also leaves the fast tier. Th
 address, but Linux reuses a source port for different destinations: of 1,000 connections to 100 local listeners, 30 shared one. Another cluster's
 connection could therefore look like the revoked download. That is the likely cause, though the failure was not reproduced. The test, and the
 proxy that identifies an etcd member by its connection, now compare both addresses.
+
+## A stall beside two other campaigns
+
+With three pytest workers on seven cores, the campaign `lost_write` failed its limit with a stall of 19.6 s, and had no violation. Its tiny model's round took 4.3 s to compute,
+against 0.7 s before the fault, so the servers lacked CPU time. The 10 s between the coordinator's election and that computation are not explained. The limit is unchanged.
