@@ -8,10 +8,12 @@ from dataclasses import asdict, replace
 import numpy as np
 import pytest
 from support.stand_ins import adapter, create_model, nn, torch
+from torch.nn.utils import prune
 
 from layerfair.client.download import view_model
 from layerfair.errors import InvalidModelError
 from layerfair.tensors.model_file import import_model
+from layerfair.torch.module_copy import copy_module
 from layerfair.torch.program import decode_program
 from layerfair.torch.worker.forward import open_module_forward, open_program_forward
 
@@ -99,6 +101,54 @@ def test_inputs_of_a_plain_network_are_inferred_with_no_side_effect(tmp_path):
     assert module.training
     assert module[1].num_batches_tracked == 0
     assert publish_model(tmp_path, TabularModel()).program is None
+
+
+class TemperatureModel(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.temperature, self.layer = nn.Parameter(torch.ones(())), nn.Linear(8, 2)
+
+    def forward(self, rows, *args, **kwargs):
+        return self.layer(rows) / self.temperature
+
+
+@pytest.mark.filterwarnings("ignore::FutureWarning")
+@pytest.mark.parametrize(
+    "create_module",
+    [
+        TemperatureModel,
+        lambda: nn.Sequential(nn.BatchNorm1d(8, affine=False), nn.Linear(8, 2)),
+        lambda: nn.Sequential(nn.utils.weight_norm(nn.Linear(8, 4)), nn.Linear(4, 2)),
+        lambda: nn.Sequential(nn.utils.parametrizations.weight_norm(nn.Linear(8, 2))),
+        lambda: nn.Sequential(prune.l1_unstructured(nn.Linear(8, 2), "weight", 0.5)),
+    ],
+    ids=["own-parameter", "no-affine", "weight-norm", "parametrization", "pruning"],
+)
+def test_inputs_are_inferred_from_the_first_layer(tmp_path, create_module):
+    model, rows = publish_model(tmp_path, module := create_module().eval()), torch.randn(5, 8)
+    with open_program_forward(model) as forward:
+        np.testing.assert_allclose(forward({"0": rows.numpy()})[0], module(rows).data, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("create_module", "cause"),
+    [(TabularModel, "several inputs"), (lambda: nn.Embedding(4, 2), "first layer is not")],
+)
+def test_file_without_a_program_logs_a_warning(tmp_path, caplog, create_module, cause):
+    assert publish_model(tmp_path, create_module()).program is None
+    assert [cause in r.getMessage() for r in caplog.records if r.levelname == "WARNING"] == [True]
+
+
+def test_module_that_keeps_activations_is_copied():
+    module = nn.Linear(8, 2)
+    module.activations = {"last": [output := module(torch.ones(3, 8))]}
+    module.alias = output
+    copied = copy_module(module)
+    assert torch.equal(copied.alias, output)
+    assert copied.activations["last"][0] is copied.alias
+    assert copied.alias.grad_fn is None
+    assert isinstance(copied.weight, nn.Parameter)
+    assert copied.weight.data_ptr() != module.weight.data_ptr()
 
 
 def test_model_that_cannot_be_exported_fails_only_with_example_inputs(tmp_path):

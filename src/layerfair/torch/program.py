@@ -5,7 +5,6 @@ loading its archive unpickles and evaluates text. See journal/stand-ins-on-serve
 """
 
 import base64
-import copy
 import inspect
 import json
 import logging
@@ -25,6 +24,7 @@ from layerfair.errors import InvalidModelError
 from layerfair.tensors.reference_file import MIN_ROW_COUNT
 from layerfair.torch.model_calls import Tensors, call_module, name_inputs
 from layerfair.torch.modes import use_evaluation_mode
+from layerfair.torch.module_copy import copy_module
 from layerfair.torch.state_dict import normalize_name
 
 logger = logging.getLogger("layerfair.client")
@@ -187,7 +187,7 @@ def _export_program(module: nn.Module, example_inputs: ExampleInputs, weights: T
         args = [example_inputs] if isinstance(example_inputs, torch.Tensor) else example_inputs
         inputs = name_inputs(module, args, {})
     inputs = {n: t.cpu()[torch.arange(MIN_ROW_COUNT) % len(t)] for n, t in inputs.items()}
-    call = _NamedCall(copy.deepcopy(module).cpu(), list(inputs))
+    call = _NamedCall(copy_module(module).cpu(), list(inputs))
     with use_evaluation_mode(call):
         expected = call(*(tensor.clone() for tensor in inputs.values()))
         with torch.enable_grad():
@@ -200,16 +200,27 @@ def _export_program(module: nn.Module, example_inputs: ExampleInputs, weights: T
     return text
 
 
-def _infer_example_inputs(module: nn.Module) -> torch.Tensor | None:
+def _infer_example_inputs(module: nn.Module) -> torch.Tensor:
     """Return rows for a module with one input, whose first layer states the number of columns."""
-    parameters = inspect.signature(module.forward).parameters.values()
-    first = next((m for m in module.modules() if any(True for _ in m.parameters(False))), None)
-    if sum(parameter.default is parameter.empty for parameter in parameters) == 1 and isinstance(
-        first, nn.Linear | nn.BatchNorm1d | nn.LayerNorm
-    ):
-        shape = (MIN_ROW_COUNT, first.weight.shape[-1])
-        return torch.rand(shape, dtype=first.weight.dtype)
-    return None
+    required_names = [
+        p.name
+        for p in inspect.signature(module.forward).parameters.values()
+        if p.default is p.empty and p.kind not in (p.VAR_POSITIONAL, p.VAR_KEYWORD)
+    ]
+    if len(required_names) > 1:
+        raise InvalidModelError(f"the module has several inputs: {', '.join(required_names)}")
+    dtype = next((p.dtype for p in module.parameters() if p.is_floating_point()), None)
+    for layer in module.modules():
+        if isinstance(layer, nn.Linear):
+            return torch.rand(MIN_ROW_COUNT, layer.in_features, dtype=dtype)
+        if isinstance(layer, nn.BatchNorm1d):
+            return torch.rand(MIN_ROW_COUNT, layer.num_features, dtype=dtype)
+        if isinstance(layer, nn.LayerNorm):
+            return torch.rand(MIN_ROW_COUNT, layer.normalized_shape[-1], dtype=dtype)
+        # A model's own parameter, such as a temperature, does not make it a layer.
+        if list(layer.parameters(recurse=False)) and not list(layer.children()):
+            break
+    raise InvalidModelError("the module's first layer is not Linear, BatchNorm1d or LayerNorm")
 
 
 def export_program(
@@ -217,17 +228,22 @@ def export_program(
 ) -> str | None:
     """Return the program of `module`, whose model file has `weights`.
 
-    Without `example_inputs`, return None if they cannot be inferred or the export fails.
+    Without `example_inputs`, warn and return None if they cannot be inferred or the export fails.
     """
     try:
         with preserve_random_state(), warnings.catch_warnings(action="ignore"):
             inputs = _infer_example_inputs(module) if example_inputs is None else example_inputs
-            return None if inputs is None else _export_program(module, inputs, weights)
+            return _export_program(module, inputs, weights)
     except Exception as error:  # Tracing runs the user's code.
         if example_inputs is not None:
             raise InvalidModelError(
                 f"cannot export the model's program: {error!s:.500}. Omit example_inputs, and "
                 "run `layerfair worker` with the model's class"
             ) from error
-        logger.info("the model file has no program, since no example_inputs are given: %s", error)
+        logger.warning(
+            "the model file has no program: %.500s. Pass example_inputs to save_initial_model, or "
+            "else stand-ins need `layerfair worker` with the model's class, and a comparison with "
+            "another model needs compare_challenger",
+            error,
+        )
         return None
