@@ -165,3 +165,13 @@ def test_stand_in_alone_makes_no_step():
 def test_no_stand_in_is_requested_without_history(settings):
     runner, _, _ = create_runner(**settings)
     assert request_stand_in(runner.settings, runner.state).overdue_weights == {}
+
+
+def test_absence_of_a_slow_member_counts_from_the_arrival_of_its_update():
+    runner, member_ids, live = create_runner(absent_count=1)
+    members = [*range(LIVE_COUNT), 1000]
+    runner.run_round([*live, live[0]], members=members, staleness=[0] * LIVE_COUNT + [2])
+    for _ in range(3):
+        assert member_ids[0] in request_stand_in(runner.settings, runner.state).present_member_ids
+        runner.run_round(live)
+    assert tuple(request_stand_in(runner.settings, runner.state).overdue_weights) == member_ids

@@ -16,7 +16,9 @@ MissingReason = Literal[
     "worker_failed",
 ]
 MISSING_REASON_DESCRIPTIONS: dict[MissingReason, str] = {
-    "similar_member_attends": "members with similar inputs attend, so none is needed",
+    "similar_member_attends": (
+        "members with similar inputs attend, which helps only if their labels follow the same rule"
+    ),
     "no_reference": "the member has sent no reference",
     "no_release": "the model has no release yet, whose outputs a stand-in could preserve",
     "no_program": "no worker runs, as the model file has no program; run `layerfair worker`",
@@ -44,7 +46,7 @@ def describe_coverage(coverage: StandInCoverage) -> str:
     members = format_count(coverage["overdue_member_count"], "overdue member")
     lines = [f"A stand-in represented {coverage['represented_member_count']} of {members}."]
     lines += [
-        f"  {count} without one: {MISSING_REASON_DESCRIPTIONS.get(reason, reason)}."
+        f"  {count} not protected by one: {MISSING_REASON_DESCRIPTIONS.get(reason, reason)}."
         for reason, count in coverage["missing_counts"].items()
     ]
     return "\n".join(lines)

@@ -41,6 +41,6 @@ class StandInResult:
     digest: str
     revocation_token: int
     similar_member_ids: tuple[str, ...] = ()
-    """The overdue members that need no stand-in, because similar members attend."""
+    """The overdue members that get no stand-in, because similar members attend."""
     failed_member_ids: tuple[str, ...] = ()
     """The overdue members whose reference the worker could not read or run the model on."""

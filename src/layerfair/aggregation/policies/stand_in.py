@@ -28,7 +28,7 @@ from layerfair.protocol.stand_in import StandInReport, StandInRequest, StandInSu
 def request_stand_in(settings: AggregationSettings, state: AggregatorState) -> StandInRequest:
     """Return the members that the next round's stand-in may represent.
 
-    A member is overdue once its stored update has lost half of its weight in the target.
+    A member is overdue once it has missed over `staleness_half_life` rounds.
     """
     # A reference stays accurate for much longer than a stored update does.
     half_life = settings.max_history_age
@@ -44,7 +44,7 @@ def request_stand_in(settings: AggregationSettings, state: AggregatorState) -> S
 
 
 def _get_last_versions(state: AggregatorState) -> dict[str, int]:
-    """Return the base version of each member's last update, or else that of its last loss.
+    """Return the latest version when each member's last update arrived, or that of its last loss.
 
     A restore drops stored updates, and a member that has left cannot send another. An outlier has
     neither a stored update nor a norm.
@@ -53,7 +53,11 @@ def _get_last_versions(state: AggregatorState) -> dict[str, int]:
         member_id: state.losses[member_id].version
         for member_id in state.losses.keys() & state.norms.update_norms.keys()
     }
-    return versions | {key: stored.base_version for key, stored in state.history.updates.items()}
+    # The restore of a backup renumbers `base_version`, but not `applied_version`.
+    return versions | {
+        member_id: max(stored.base_version, stored.applied_version - 1)
+        for member_id, stored in state.history.updates.items()
+    }
 
 
 def admit_stand_in(

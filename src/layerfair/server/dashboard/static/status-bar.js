@@ -12,8 +12,9 @@ const MOVE_DESCRIPTIONS = {
   activated: "The deployment has moved, and this server only forwards requests.",
 };
 
-// "similar_member_attends" is not listed, because such a member needs no stand-in.
 const MISSING_STAND_IN_CAUSES = {
+  similar_member_attends:
+    "members with similar inputs attend, which helps only if their labels follow the same rule",
   no_reference: "no reference was sent",
   no_release: "the model has no release yet",
   no_program: "no worker runs, and the model file has no program",
