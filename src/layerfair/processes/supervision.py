@@ -20,6 +20,7 @@ from layerfair._support.channel import Channel
 from layerfair._support.concurrency import get_first_result
 from layerfair._support.watchdog import Watchdog, count_ticks
 from layerfair.config import ServerConfig
+from layerfair.processes.event_loop import ServerEventLoop
 from layerfair.processes.startup import (
     get_process_context,
     initialize_child_process,
@@ -45,7 +46,8 @@ def _run_worker(
 ) -> None:
     initialize_child_process(config)
     with suppress(ConnectionError):  # The parent has exited.
-        uvloop.run(get_first_result([serve(Channel(connection)), count_ticks(ticks)]))
+        main = get_first_result([serve(Channel(connection)), count_ticks(ticks)])
+        uvloop.run(main, loop_factory=ServerEventLoop)
 
 
 def _list_fork_servers() -> list[psutil.Process]:
