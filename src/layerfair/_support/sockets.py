@@ -15,7 +15,8 @@ _MAX_UNSENT_BYTES = 512 * 1024
 _TCP_NOTSENT_LOWAT_BY_PLATFORM = {"linux": 25, "darwin": 0x201}
 _TCP_RTO_MAX_MS = 44  # Linux 6.15 and later.
 _MAX_RETRANSMISSION_MILLISECONDS = 3000
-_KEEPALIVE_SECONDS = 20
+_KEEPALIVE_IDLE_SECONDS = 2
+_KEEPALIVE_PROBE_COUNT = 5  # One a second, so that packet loss alone rarely closes a connection.
 _COALESCED_BYTES = 192 * 1024  # It fits in one read of the event loop, with the next packet.
 _MAX_TLS_RECORD_BYTES = 17 * 1024
 _TCPI_UNACKED = struct.Struct("24xI")  # The field of Linux's `struct tcp_info`.
@@ -58,11 +59,25 @@ def configure_peer_socket(connection: socket.socket) -> socket.socket:
 
 
 def enable_keepalive(connection: socket.socket) -> None:
-    """Keep an idle connection in firewalls' tables, and close it once its other end is gone."""
+    """Keep an idle connection in firewalls' tables, and close it once its packets are dropped.
+
+    The other end's kernel answers the probes, however busy its process is.
+    """
     with suppress(OSError, ValueError):  # uvloop raises ValueError for a closed socket.
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-            connection.setsockopt(socket.IPPROTO_TCP, option, _KEEPALIVE_SECONDS)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_IDLE_SECONDS)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _KEEPALIVE_PROBE_COUNT)
+
+
+def limit_acknowledgement_time(connection: socket.socket) -> None:
+    """Give sent bytes the timeout of the keepalive probes, which only an idle connection sends.
+
+    It also expires if the other end does not read, so it does not suit bulk transfers.
+    """
+    milliseconds = 1000 * (_KEEPALIVE_IDLE_SECONDS + _KEEPALIVE_PROBE_COUNT)
+    with suppress(OSError):
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
 
 
 def coalesce_reads(connection: socket.socket | None, expected_size: int) -> None:

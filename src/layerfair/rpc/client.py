@@ -12,7 +12,12 @@ from weakref import WeakKeyDictionary, WeakSet
 import aiohttp
 from aiohttp.connector import Connection
 
-from layerfair._support.sockets import configure_peer_socket, reset_connection
+from layerfair._support.sockets import (
+    configure_peer_socket,
+    enable_keepalive,
+    limit_acknowledgement_time,
+    reset_connection,
+)
 from layerfair.config import ServerConfig, format_url
 from layerfair.errors import UnavailableError
 from layerfair.protocol.models import DEFAULT_MODEL
@@ -121,6 +126,9 @@ class PeerClient:
 
     def _create_socket(self, address: aiohttp.AddrInfoType) -> socket.socket:
         self.sockets.add(connection := configure_peer_socket(socket.socket(*address[:3])))
+        enable_keepalive(connection)
+        if self._port_name == "control_port":  # Transfers on the other port have hedge times.
+            limit_acknowledgement_time(connection)
         return connection
 
     async def _connect_stream(self, server_index: int) -> MessageStream:

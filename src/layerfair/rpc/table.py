@@ -58,7 +58,7 @@ class _Row(ctypes.Structure):
 
 
 class PeerTable:
-    """Only the control process's event loop may call `set_health` and `mark_down`."""
+    """Only the control process's event loop may change a server's health or outage count."""
 
     def __init__(self, server_count: int) -> None:
         self.server_count = server_count
@@ -110,6 +110,10 @@ class PeerTable:
         row.is_up = False
         problems = (problem,) if problem else ()
         self._write_health(server_index, replace(self.get_health(server_index), problems=problems))
+
+    def discard_connections(self, server_index: int) -> None:
+        """Make every process open new connections to a server that stays up."""
+        self._rows[server_index].outage_count += 1
 
     def _write_health(self, server_index: int, health: ServerHealth) -> None:
         problems = tuple(
@@ -164,7 +168,7 @@ class PeerTable:
         return bool(self._rows[server_index].is_up)
 
     def get_outage_count(self, server_index: int) -> int:
-        """Return how often the server has changed from up to down."""
+        """Return how often the server, or the connections to it, have been lost."""
         return int(self._rows[server_index].outage_count)
 
     def list_up(self) -> list[int]:

@@ -112,6 +112,7 @@ class PeerMonitor:
     server_index: int
     server_name: str
     on_change: Callable[[], None]
+    _message_count: int = 0
 
     async def follow_reports(self) -> None:
         """Record the server's reports until they stop, and then mark it down."""
@@ -138,7 +139,7 @@ class PeerMonitor:
                 await asyncio.wait([stream], timeout=DUPLICATE_SECONDS - get_age())
                 if get_age() >= DUPLICATE_SECONDS:
                     try:
-                        return await self._request_report(_LAST_REQUEST_SECONDS)
+                        return await self._replace_stream()
                     except PeerError:
                         if get_age() >= _LAST_REQUEST_SECONDS:  # Else the stream has resumed.
                             raise
@@ -148,6 +149,13 @@ class PeerMonitor:
             await self._request_report(_LAST_REQUEST_SECONDS)
         finally:
             stream.cancel()
+
+    async def _replace_stream(self) -> None:
+        message_count = self._message_count
+        await self._request_report(_LAST_REQUEST_SECONDS)
+        # A busy server would have sent a heartbeat too, so the network has dropped the stream.
+        if message_count == self._message_count:
+            self.client.table.discard_connections(self.server_index)
 
     async def _request_report(self, timeout: float) -> None:
         """Unlike a stream, a request verifies both identities and describes a mismatch."""
@@ -162,6 +170,7 @@ class PeerMonitor:
             async with await self.client.open_stream(self.server_index, _HEARTBEAT_PATH) as stream:
                 while url == self.client.get_url(self.server_index):
                     self._record_report(await stream.receive_bytes())
+                    self._message_count += 1
 
     def _record_report(self, content: bytes) -> None:
         table, index = self.client.table, self.server_index
