@@ -2,10 +2,12 @@
 
 from prometheus_client.parser import text_string_to_metric_families
 from support.cluster import start_cluster, wait_until
-from support.injection import wait_until_healthy
+from support.injection import Injector, wait_until_healthy
 from support.models import add_model, connect_to_model
 from support.raw_api import RawApi
 
+from layerfair.archive.index import get_index_directory
+from layerfair.coordinator.attempts import ResignationSchedule
 from layerfair.storage.scratch import Scratch
 
 
@@ -43,3 +45,61 @@ def test_failing_model_neither_stops_another_nor_excludes_its_servers(tmp_path):
             path.unlink()
         failing.put_evaluation(failing.fetch_model(1))
         wait_until(lambda: failing.get_receipt("delayed")["state"] == "committed")
+
+
+def get_coordinator(cluster):
+    name = wait_until(lambda: RawApi(cluster.admin_kit).get_json("/v1/status")["coordinator"])
+    return cluster.servers[int(name.removeprefix("server-")) - 1]
+
+
+def test_coordinator_resigns_if_all_of_its_models_fail(tmp_path, monkeypatch):
+    injector = Injector(tmp_path, monkeypatch)
+    with start_cluster(tmp_path, server_count=3, round_seconds=0.05) as cluster:
+        wait_until_healthy(cluster)
+        add_model(cluster, "second")
+        members = [connect_to_model(cluster, name)[0] for name in ("default", "second")]
+        for member in members:
+            member.complete_round()
+        faulty = get_coordinator(cluster)
+        injector.arm("before_publish", f"fail_always.{faulty.pid}")
+        for member in members:
+            assert member.put_update("delayed", member.fetch_model()).status == 200
+        for member in members:
+            wait_until(lambda m=member: m.fetch_model().version == 2)
+        assert get_coordinator(cluster) is not faulty
+
+
+def test_coordinator_resigns_if_it_cannot_close_a_round(tmp_path, monkeypatch):
+    injector = Injector(tmp_path, monkeypatch)
+    with start_cluster(tmp_path, server_count=3, round_seconds=0.05) as cluster:
+        wait_until_healthy(cluster)
+        member, faulty = connect_to_model(cluster, "default")[0], get_coordinator(cluster)
+        injector.arm("before_close", f"fail_always.{faulty.pid}")
+        assert member.put_update("delayed", member.fetch_model()).status == 200
+        wait_until(lambda: member.fetch_model().version == 1)
+        assert get_coordinator(cluster) is not faulty
+
+
+def test_coordinator_resigns_if_it_cannot_load_a_model(tmp_path):
+    with start_cluster(tmp_path, server_count=3, round_seconds=0.05) as cluster:
+        wait_until_healthy(cluster)
+        faulty = get_coordinator(cluster)
+        get_index_directory(faulty.data_directory, "second").symlink_to(tmp_path / "absent")
+        add_model(cluster, "second")
+        other_index = (cluster.servers.index(faulty) + 1) % 3
+        member = connect_to_model(cluster, "second", other_index)[0]
+        assert member.put_update("delayed", member.fetch_model()).status == 200
+        wait_until(lambda: member.fetch_model().version == 1)
+        assert get_coordinator(cluster) is not faulty
+
+
+def test_resignations_become_rare_until_the_model_publishes():
+    schedule = ResignationSchedule()
+
+    def measure_term(version):
+        schedule.start_term(0)
+        seconds = next(now for now in range(3600) if schedule.is_due(version, now))
+        schedule.record_resignation(version)
+        return seconds
+
+    assert [measure_term(version) for version in (7, 7, 7, 7, 7, 8)] == [0, 60, 240, 600, 600, 0]

@@ -12,6 +12,7 @@ from layerfair.rpc.reports import Link
 from layerfair.rpc.timing import HANG_SECONDS, NO_PROGRESS_SECONDS
 
 _MAX_TIMEOUT_FACTOR = 512  # The stages' own timeout applies from here on.
+_MIN_TERM_SECONDS = (0, 60, 240, 600)  # By the number of earlier resignations.
 
 
 @dataclass
@@ -35,6 +36,11 @@ class AttemptHistory:
     def hang_timeout(self) -> float:
         """It must outlast a step's requests to the metadata store, whose timeouts grow too."""
         return extend_timeout(self.hang_seconds)
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether a series of failures is in progress."""
+        return self._first_failure_at is not None or bool(self._failed_links)
 
     def list_failed_links(self, now: float) -> tuple[Link, ...]:
         active_links = {link for link, backoff in self._backoffs.items() if backoff.is_active(now)}
@@ -69,3 +75,29 @@ class AttemptHistory:
         for source, target in itertools.product(successful_indexes, repeat=2):
             self._backoffs.pop((source, target), None)
         self._suspect_links, self._failed_links, self._first_failure_at = set(), set(), None
+
+
+@dataclass
+class ResignationSchedule:
+    """Spaces a server's resignations for one model, since each election delays the other models.
+
+    If the model has published nothing since the last one, the cause is probably not this server.
+    """
+
+    _version: int = -1
+    _resignation_count: int = 0
+    _term_started_at: float = 0.0
+
+    def start_term(self, now: float) -> None:
+        self._term_started_at = now
+
+    def record_resignation(self, version: int) -> None:
+        self._version, self._resignation_count = version, self._count_resignations(version) + 1
+
+    def is_due(self, version: int, now: float) -> bool:
+        """`version` is the model's latest one."""
+        index = min(self._count_resignations(version), len(_MIN_TERM_SECONDS) - 1)
+        return now - self._term_started_at >= _MIN_TERM_SECONDS[index]
+
+    def _count_resignations(self, version: int) -> int:
+        return self._resignation_count if version == self._version else 0

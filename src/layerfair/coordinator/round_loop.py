@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from layerfair._support.concurrency import (
     gather_or_cancel,
@@ -83,6 +85,7 @@ class Coordinator:
         self.failed_attempt_count = predecessor.failed_attempt_count
         self.last_attempt_error = predecessor.last_attempt_error
         self._abort_count = 0
+        self._has_transition_failed = False
         self._idle_seconds = 0.0
         self._excluded_indexes: set[int] = set()
         self._ages = ages
@@ -141,17 +144,36 @@ class Coordinator:
             match decide_action(state, *self._measure_ages(state)).action:
                 case "close":
                     details = await term.metadata.read(*transitions.list_close_ranges(state))
-                    await term.commit(
-                        transitions.close_round(state, state_snapshot, details, time.time())
-                    )
+                    with self._track_transition():
+                        await term.commit(
+                            transitions.close_round(state, state_snapshot, details, time.time())
+                        )
                 case "commit":
-                    await commit_published_round(term, self._lookup, state, state_snapshot)
+                    with self._track_transition():
+                        await commit_published_round(term, self._lookup, state, state_snapshot)
                 case "publish" if state.replacement_version == state.published.version + 1:
-                    await publish_replacement(term, state_snapshot)
+                    with self._track_transition():
+                        await publish_replacement(term, state_snapshot)
                 case "publish":
                     await self._publish_round(state, state_snapshot)
                 case "wait":
                     await self._wait_for_progress(state, state_snapshot)
+
+    @contextmanager
+    def _track_transition(self) -> Iterator[None]:
+        """Count a failure as an attempt, unless it is an outage, which the roles cover."""
+        try:
+            yield
+        except UnavailableError:
+            raise
+        except Exception as error:
+            self._has_transition_failed = True
+            self._record_failure(error)
+            raise
+        if self._has_transition_failed:
+            self._has_transition_failed = False
+            self._attempts.end_series(time.monotonic())
+            self.failed_attempt_count, self.last_attempt_error = 0, ""
 
     def _measure_ages(self, state: RoundState) -> tuple[float, float]:
         """Return the seconds since the round opened, and since the version was published."""
@@ -223,6 +245,7 @@ class Coordinator:
             self.term.loss_counts.clear()
             self.failed_attempt_count, self.last_attempt_error, self._abort_count = 0, "", 0
         except Exception as error:
+            self.term.is_publishing = False
             self._record_failure(error)
             is_persistent = self.failed_attempt_count > _MAX_FAST_ATTEMPT_COUNT
             await asyncio.sleep(

@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 
 from layerfair._support.concurrency import gather_or_cancel, get_first_result, repeat_forever
 from layerfair._support.task_failures import NextWork, TaskFailures
+from layerfair._support.timeouts import extend_timeout
 from layerfair.archive.index import get_index_directory, prepare_index
 from layerfair.compute.disk_reserve import get_round_bytes
 from layerfair.compute.on_demand_pool import OnDemandPool
@@ -20,6 +21,8 @@ from layerfair.rounds import keys
 from layerfair.rounds.model_store import ModelStore
 from layerfair.rounds.models import MODEL_RANGE, ModelRecord, list_model_records
 from layerfair.rpc import ServerHealth
+from layerfair.rpc.succession import ConditionTimer
+from layerfair.rpc.timing import NO_PROGRESS_SECONDS
 from layerfair.server.api.peer_routes import StageRoutes
 from layerfair.server.model_context import ModelContext, load_model_context
 from layerfair.server.model_tasks import ModelTasks
@@ -76,6 +79,8 @@ class ModelGroup:
         self.default = ModelTasks(context, pool, task_failures)
         self._named: dict[str, _NamedModel] = {}
         self._term_revision = 0
+        self._has_load_failed = False
+        self._load_failure = ConditionTimer()
 
     async def run(self) -> None:
         follow_records = self._task_failures.track_task("loading models", self._follow_records)
@@ -109,19 +114,20 @@ class ModelGroup:
     def complete_report(self, report: ServerHealth) -> ServerHealth:
         """Add the state of all models' rounds to `report`."""
         models, own_index = self._list_active(), self._node.config.server_index
-        publishing = [model for model in models if model.is_publishing]
-        if len(models) == 1:
-            failed_links = self.default.list_failed_links()
-        else:
-            # Each avoids its failed links by itself. A resignation must abort no other's attempt.
-            should_resign = any(m.should_resign() and publishing in ([], [m]) for m in models)
-            failed_links = ((own_index, own_index),) if should_resign else ()
+        # Several models avoid their failed links by themselves.
+        failed_links = self.default.list_failed_links() if len(models) == 1 else ()
+        should_resign = self._lacks_model() or (
+            len(models) > 1 and any(model.should_resign() for model in models)
+        )
+        # A resignation must abort no attempt that is likely to succeed.
+        if should_resign and not any(model.is_in_first_attempt for model in models):
+            failed_links = tuple(sorted({*failed_links, (own_index, own_index)}))
         return replace(
             report,
             **vars(self.default.measure_progress()),
             failed_links=failed_links,
             running_stage_ids=tuple(item for model in models for item in model.stages.list_ids()),
-            is_publishing=bool(publishing),
+            is_publishing=any(model.is_publishing for model in models),
             named_models={model.context.name: model.measure_progress() for model in models[1:]},
         )
 
@@ -134,6 +140,10 @@ class ModelGroup:
     async def scrub_archive_indexes(self) -> None:
         for model in (self.default, *(named.tasks for named in self._named.values())):
             await model.scrub_archive_index()
+
+    def _lacks_model(self) -> bool:
+        duration = self._load_failure.measure_duration(self._has_load_failed, time.monotonic())
+        return duration >= extend_timeout(NO_PROGRESS_SECONDS)
 
     def _list_active(self) -> list[ModelTasks]:
         return [self.default, *(m.tasks for m in self._named.values() if m.record.is_active)]
@@ -148,6 +158,7 @@ class ModelGroup:
         # A restored deployment has no identity until the default model's coordinator has started.
         records = list_model_records(snapshot) if snapshot.get(keys.DEPLOYMENT) else []
         outcomes = await asyncio.gather(*map(self._apply_record, records), return_exceptions=True)
+        self._has_load_failed = any(r.is_active and r.name not in self._named for r in records)
         active = self._list_active()
         self._node.table.named_round_bytes.value = sum(
             get_round_bytes(model.context.schema) for model in active[1:]

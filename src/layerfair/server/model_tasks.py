@@ -11,7 +11,7 @@ from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.running_stages import RunningStages
 from layerfair.compute.worker import WorkerPool
-from layerfair.coordinator.attempts import AttemptHistory
+from layerfair.coordinator.attempts import AttemptHistory, ResignationSchedule
 from layerfair.coordinator.event_ages import EventAges
 from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.round_loop import Coordinator
@@ -28,9 +28,6 @@ from layerfair.storage.catalog import OBJECT_PREFIX
 from layerfair.storage.reader import ObjectLostError
 
 _RETRY_SECONDS = 0.2
-# Beside other models, a model's failures cause elections only up to this many attempts. A fault of
-# the coordinator's server has then been avoided, so the cause is in the model.
-_MAX_RESIGNING_ATTEMPT_COUNT = 10
 
 
 class _StageClient(PeerClient):
@@ -61,6 +58,7 @@ class ModelTasks:
         self.stages = RunningStages()
         self.routes = StageRoutes(context, self.grams, self.models, self.stages)
         self._attempts = AttemptHistory(node.config.server_index)
+        self._resignations = ResignationSchedule()
         self._ages = EventAges()
         self._coordinator: Coordinator | None = None
 
@@ -95,18 +93,25 @@ class ModelTasks:
         coordinator = self._coordinator = Coordinator(
             term, context.lookup, self._pool, self._attempts, self._ages
         )
+        self._resignations.start_term(time.monotonic())
         try:
             await run_until_failure(
                 coordinator.run(self._task_failures), supervise_stand_in_worker(context)
             )
         finally:
             if self._coordinator is coordinator:  # The next term may have started already.
+                if self._is_suspect():
+                    self._resignations.record_resignation(self._get_version())
                 self._coordinator = None
                 self._task_failures.clear_failures()
 
     @property
     def is_publishing(self) -> bool:
         return bool(self._coordinator and self._coordinator.term.is_publishing)
+
+    @property
+    def is_in_first_attempt(self) -> bool:
+        return self.is_publishing and not self._attempts.has_failed
 
     def measure_progress(self) -> ModelProgress:
         table, coordinator, name = self._context.node.table, self._coordinator, self._context.name
@@ -123,10 +128,15 @@ class ModelTasks:
 
     def should_resign(self) -> bool:
         """Return whether another coordinator may succeed where this one fails."""
-        own_index, coordinator = self._control.server_index, self._coordinator
-        is_suspect = (own_index, own_index) in self.list_failed_links()
-        count = coordinator.failed_attempt_count if coordinator else 0
-        return is_suspect and count <= _MAX_RESIGNING_ATTEMPT_COUNT
+        now = time.monotonic()
+        is_due = not self._coordinator or self._resignations.is_due(self._get_version(), now)
+        return is_due and self._is_suspect()
+
+    def _is_suspect(self) -> bool:
+        return (self._control.server_index,) * 2 in self.list_failed_links()
+
+    def _get_version(self) -> int:
+        return self._ages.published.build_report()[0]
 
     def _get_own_report(self) -> ServerHealth | None:
         if self.is_alone:

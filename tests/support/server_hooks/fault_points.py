@@ -128,6 +128,7 @@ def hook_metadata_store(store_type):
         check_connected()
         step, resume_path = name_transaction(transaction), CONTROL_DIRECTORY / "resume"
         reach_point(f"before_{step}")
+        fail_while_armed(f"before_{step}")
         if claim_fault(f"before_{step}", "pause"):
             while not resume_path.exists():
                 time.sleep(0.05)  # Blocks the whole process, but not its etcd member.
