@@ -11,6 +11,8 @@ from layerfair.errors import ConfigurationError
 from layerfair.protocol.attachments import Attachment, select_digests, validate_attachment_name
 from layerfair.protocol.models import DEFAULT_MODEL
 
+_BLOCK_BYTES = 64 * 1024
+
 
 def list_attachments(transport: Transport) -> list[Attachment]:
     """Return every revision, oldest first."""
@@ -19,23 +21,35 @@ def list_attachments(transport: Transport) -> list[Attachment]:
     return revisions
 
 
+def _download_content(transport: Transport, digest: str, size: int) -> bytes:
+    path, content, offset = f"/v1/attachments/{digest}", memoryview(bytearray(size)), 0
+
+    def attempt(call: Call) -> bytes:
+        nonlocal offset
+        headers = {"Range": f"bytes={offset}-", "If-Range": f'"{digest}"'} if offset else {}
+        with call.open_response("GET", path, headers) as connection:
+            if (status := connection.response.status) != 206:
+                offset = 0
+                if connection.response.length not in (None, size):
+                    raise create_proxy_failure(status, connection.read_body())
+            while offset < size:
+                offset += connection.read_into(content[offset : offset + _BLOCK_BYTES])
+                call.record_offset(offset)
+        offset = 0
+        if hashlib.sha256(content).hexdigest() != digest:
+            raise create_proxy_failure(status, bytes(content))
+        return bytes(content)
+
+    return transport.execute(f"GET {path}", attempt, timeout=None)
+
+
 def download_attachments(transport: Transport, version: int | None = None) -> dict[str, bytes]:
     """Return the verified files of `version`, or the latest ones, by name."""
-
-    def download_content(digest: str) -> bytes:
-        path = f"/v1/attachments/{digest}"
-
-        def attempt(call: Call) -> bytes:
-            with call.open_response("GET", path) as connection:
-                if hashlib.sha256(content := connection.read_body()).hexdigest() != digest:
-                    raise create_proxy_failure(connection.response.status, content)
-            return content
-
-        return transport.execute(f"GET {path}", attempt, timeout=None)
-
+    revisions = list_attachments(transport)
+    size_by_digest = {revision["digest"]: revision["size_bytes"] for revision in revisions}
     return {
-        validate_attachment_name(name): download_content(digest)
-        for name, digest in select_digests(list_attachments(transport), version).items()
+        validate_attachment_name(name): _download_content(transport, digest, size_by_digest[digest])
+        for name, digest in select_digests(revisions, version).items()
     }
 
 

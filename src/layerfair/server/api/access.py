@@ -21,6 +21,7 @@ from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.final_seal import FinalSealError
 from layerfair.rounds.members import Caller, authenticate
 from layerfair.server.api.final_seal import is_signed_backup_request
+from layerfair.server.api.large_bodies import send_if_large
 from layerfair.server.api.member_limits import MemberLimiter
 from layerfair.server.api.request_slot import SLOT, RequestSlot
 from layerfair.server.node import NODE
@@ -106,7 +107,7 @@ async def control_access(request: web.Request, handler: Handler) -> web.StreamRe
             _check_permission(request[CALLER], request.method, path)
         recheck = asyncio.create_task(_abort_response_when_revoked(request, credential_hash))
         try:
-            return await handler(request)
+            return await send_if_large(request, await handler(request))
         except (RequestError, InvalidUpdateError, ConfigurationError, web.HTTPException):
             await confirm_caller(request)  # A revoked credential gets 401, whatever it requests.
             raise

@@ -2,6 +2,7 @@
 
 import base64
 import uuid
+from weakref import WeakValueDictionary
 
 from aiohttp import web
 
@@ -13,10 +14,14 @@ from layerfair.protocol.evaluation import SAVED_HEADER
 from layerfair.rounds import keys
 from layerfair.server.api.access import get_origin
 from layerfair.server.api.admin import parse_token
+from layerfair.server.api.conditional import get_byte_range
+from layerfair.server.api.large_bodies import write_blocks
 from layerfair.server.api.parsing import read_body
 from layerfair.server.api.served_model import get_model_context
 
 routes = web.RouteTableDef()
+# Concurrent downloads share one decoded copy.
+_content_by_digest: WeakValueDictionary[str, memoryview] = WeakValueDictionary()
 
 
 @routes.get("/v1/attachments")
@@ -26,8 +31,20 @@ async def list_attachments(request: web.Request) -> web.Response:
 
 
 @routes.get("/v1/attachments/{digest}")
-async def get_attachment(request: web.Request) -> web.Response:
+async def get_attachment(request: web.Request) -> web.StreamResponse:
     digest = parse_token("digest", request.match_info["digest"])
+    content = await _read_content(request, digest)
+    headers = {"Content-Type": "application/octet-stream", "ETag": f'"{digest}"'}
+    if (byte_range := get_byte_range(request, digest, len(content))) is None:
+        return await write_blocks(request, web.StreamResponse(headers=headers), content)
+    if not byte_range:
+        raise RequestError("invalid_range", f"the range is outside the {len(content)} bytes")
+    headers["Content-Range"] = f"bytes {byte_range[0]}-{byte_range[-1]}/{len(content)}"
+    response = web.StreamResponse(status=206, headers=headers)
+    return await write_blocks(request, response, content[byte_range.start : byte_range.stop])
+
+
+async def _read_content(request: web.Request, digest: str) -> memoryview:
     key = keys.build_key(keys.ATTACHMENT_CONTENTS, digest)
     if (entry := (await get_model_context(request).metadata.read(key)).get(key)) is None:
         raise RequestError(
@@ -35,7 +52,9 @@ async def get_attachment(request: web.Request) -> web.Response:
             f"no attachment has the digest {digest}; if damaged disks have lost it, the operator "
             "must attach that file again",
         )
-    return web.Response(body=base64.b64decode(entry.value), content_type="application/octet-stream")
+    if (content := _content_by_digest.get(digest)) is None:
+        content = _content_by_digest[digest] = memoryview(base64.b64decode(entry.value))
+    return content
 
 
 @routes.put("/v1/admin/attachments/{attachment_name}")

@@ -285,7 +285,11 @@ _RELEASE_OPERATIONS = (
     ),
     Operation(
         "GET /v1/attachments/{digest}", "getAttachment", "any credential",
-        "Download an attachment", {200: _BINARY}, ["not_found"],
+        "Download an attachment", {200: _BINARY, 206: _BINARY}, ["not_found", "invalid_range"],
+        [
+            Parameter("header", "Range", STRING, "One byte range. It needs If-Range."),
+            Parameter("header", "If-Range", STRING, "The digest, in double quotes."),
+        ],
     ),
     Operation(
         "GET /v1/candidates", "listCandidates", "any credential",
