@@ -15,6 +15,7 @@ from layerfair.admin.kit_record import (
     list_linked_kits,
     lock_records,
 )
+from layerfair.admin.loaded_backups import delete_loaded_backups
 from layerfair.admin.session import AdminSession
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import hash_credential
@@ -43,7 +44,7 @@ def _write_unless_older(directory: Path, access_list: dict[str, Any]) -> None:
 def save_access_list(session: AdminSession) -> dict[str, Any]:
     """List who has access in the kit, in its original, and in those that succeed them."""
     # `members` gives the list its version, so `credentials` must be read after it.
-    members, credentials = session.get("/v1/admin/members"), session.get(CREDENTIALS_PATH)
+    members, credentials = session.get_member_list(), session.get(CREDENTIALS_PATH)
     # Every release that restores backups reads format version 1, and ignores unknown fields.
     access_list = {"format_version": 1} | members | credentials
     for kit in list_linked_kits(session.transport.kit, includes_predecessors=False):
@@ -51,6 +52,7 @@ def save_access_list(session: AdminSession) -> dict[str, Any]:
             _write_unless_older(kit.directory, access_list)
     revoked = (member for member in members["members"] if member["revoked_at"] is not None)
     record_revocations(session, *(member["credential_hash"] for member in revoked))
+    delete_loaded_backups(session.transport.kit, members["published_version"])
     return dict(access_list)
 
 

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from layerfair.admin.kit_record import is_in_deployment, list_linked_kits
+from layerfair.admin.loaded_backups import delete_loaded_backups
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.client.errors import RequestTimeoutError, RetryableError, ServerFailedError
@@ -103,7 +104,8 @@ def _find_problem(session: AdminSession, url: str) -> str | None:
 
 
 def _update_deployment_directory(session: AdminSession, status: Status) -> None:
-    if is_in_deployment(kit := session.transport.kit):
+    delete_loaded_backups(kit := session.transport.kit, status.published_version)
+    if is_in_deployment(kit):
         # `layerfair status` imports this module, and should not wait for NumPy.
         from layerfair.cluster.maintenance import record_joined_machines
         from layerfair.cluster.provisioning import Deployment

@@ -45,7 +45,7 @@ BATCH_SIZE = 250
 
 
 def fetch_member_list(session: AdminSession) -> dict[str, dict[str, Any]]:
-    return {member["member_id"]: member for member in session.get("/v1/admin/members")["members"]}
+    return {member["member_id"]: member for member in session.get_member_list()["members"]}
 
 
 def check_member_exists(member_id: str, known_ids: Collection[str]) -> None:

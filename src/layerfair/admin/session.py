@@ -10,7 +10,7 @@ from typing import Any
 from layerfair.client.errors import RequestTimeoutError
 from layerfair.client.transport import Transport
 from layerfair.errors import ConfigurationError, UnavailableError
-from layerfair.protocol.models import DEFAULT_MODEL
+from layerfair.protocol.models import DEFAULT_MODEL, MODELS_PATH
 
 
 @dataclass(frozen=True)
@@ -19,6 +19,12 @@ class AdminSession:
 
     def get(self, path: str, **query: Any) -> Any:
         return self.transport.request_json("GET", path, query=query)
+
+    def get_member_list(self) -> dict[str, Any]:
+        """Return all members and the default model's version, whichever model this session has."""
+        is_named = self.transport.model_name != DEFAULT_MODEL
+        prefix = f"{MODELS_PATH}/{DEFAULT_MODEL}" if is_named else "/v1"
+        return dict(self.get(f"{prefix}/admin/members"))
 
     def apply(self, method: str, path: str, body: Any = None) -> Any:
         """Send an action. All attempts share one request ID, so it is applied at most once."""
