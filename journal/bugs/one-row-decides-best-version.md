@@ -7,6 +7,7 @@
 - **Fix:** `rounds/ranking.py` reads each member's scores and row counts. A member is presumed to gain what the others gain, measured as for
   a candidate, unless its own score differs from that by more than its sampling error, 1 / sqrt(effective rows). Versions are ranked by the
   worst 10% of these scores, and a tie goes to the next metric. The comparison with a stalled release had the same fault, and uses the same code.
+  That hid falls which many small members shared, so it [now applies](releases-weight-members-by-rows.md) only to one or two rows. The figures below precede that.
 - **Cost:** `model list` decodes 20 whole rounds. That took 0.2 s of CPU time with 600 members, and 2.3 s with 5,000 (one run each).
 - **Tests:** `tests/admin/test_best_version.py`.
 

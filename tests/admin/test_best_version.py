@@ -121,6 +121,13 @@ def test_one_member_decides_only_beyond_its_sampling_error(
     assert has_better_scores(first, second, metric) == (expected == 1)
 
 
+@pytest.mark.parametrize(("row_count", "accuracy"), [(20, 0.53), (2, 0.0)])
+def test_many_members_with_few_rows_decide_the_best_version(row_count, accuracy):
+    first = create_round(1, [(1, 0.73)] * 32 + [(1, 0.73, row_count)] * 8)
+    second = create_round(2, [(1, 0.77)] * 32 + [(1, accuracy, row_count)] * 8)
+    assert rank_rounds(first, second) == 1
+
+
 @pytest.mark.parametrize(
     ("first", "second", "expected"),
     [

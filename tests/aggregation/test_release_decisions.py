@@ -156,13 +156,15 @@ def test_gain_within_the_noise_keeps_the_release():
     assert (decision.outcome, "noise" in decision.reason) == ("lost", True)
 
 
-def test_members_with_three_positive_rows_count_less():
+@pytest.mark.parametrize(("positive_count", "outcome"), [(1, "won"), (2, "won"), (10, "lost")])
+def test_only_members_with_one_or_two_positive_rows_are_omitted_as_noise(positive_count, outcome):
     def report_auc(score, row_count):
         return EvaluationSummary(0.5, 0.9, 1000, 0.5, float(score), int(row_count))
 
     release = np.full(12, 0.8)
-    decisions = Decisions(release, report_auc, [12] * 3 + [400] * 9)
-    assert decisions.decide_candidate(release + ([-0.1] * 3 + [0.01] * 9), release).outcome == "won"
+    decisions = Decisions(release, report_auc, [4 * positive_count] * 3 + [4000] * 9)
+    candidate = release + ([-0.1] * 3 + [0.01] * 9)
+    assert decisions.decide_candidate(candidate, release).outcome == outcome
 
 
 def test_auc_decides_although_most_members_have_no_positive_rows():

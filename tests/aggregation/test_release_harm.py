@@ -139,3 +139,44 @@ def test_only_a_worse_score_with_a_higher_loss_confirms_a_decline(
             state, evaluations, evaluations, age=9, interval=10, has_release=True, active_count=20
         )
         assert (state.is_decline_confirmed, decision.should_restore) == (is_confirmed, False)
+
+
+def test_tie_after_clipping_does_not_skip_the_protection_of_one_member():
+    def create_ranker(auc, accuracy):
+        return create_summary(0.5, accuracy, auc)
+
+    outcomes = list_outcomes(
+        (9, create_ranker(0.9, 0.91), create_ranker(0.9, 0.9)),
+        (1, create_ranker(0.3, 0.91), create_ranker(0.9, 0.9)),
+    )
+    assert outcomes == ["lost"] * 3 + ["won"] * 2
+
+
+@pytest.mark.parametrize("harmed_count", [2, 3])
+def test_unharmed_members_without_the_metric_do_not_hide_the_harmed_ones(harmed_count):
+    outcomes = list_outcomes(
+        (10, create_summary(0.3, 0.99, 0.92), create_summary(0.3, 0.99, 0.9)),
+        (harmed_count, create_summary(0.3, 0.5), create_summary(0.3, 1.0)),
+        (10 - harmed_count, create_summary(0.3, 1.0), create_summary(0.3, 1.0)),
+    )
+    assert outcomes == ["lost"] * 5
+
+
+def test_falls_with_and_without_the_deciding_metric_count_together():
+    outcomes = list_outcomes(
+        (18, create_summary(0.3, 0.99, 0.92), create_summary(0.3, 0.99, 0.9)),
+        (1, create_summary(0.3, 0.99, 0.75), create_summary(0.3, 0.99, 0.9)),
+        (1, create_summary(0.3, 0.85), create_summary(0.3, 1.0)),
+    )
+    assert outcomes == ["lost"] * 5
+
+
+@pytest.mark.parametrize(
+    ("auc", "worst_gain", "outcome"), [(0.85, 0.2, "won"), (0.85, 0.04, "lost"), (0.5, 0.4, "lost")]
+)
+def test_best_served_members_may_lose_only_what_the_worst_off_gain(auc, worst_gain, outcome):
+    outcomes = list_outcomes(
+        (18, create_summary(auc=0.55 + worst_gain), create_summary(auc=0.55)),
+        (2, create_summary(auc=auc), create_summary(auc=0.99)),
+    )
+    assert outcomes == [outcome] * 5

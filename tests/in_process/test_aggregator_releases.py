@@ -262,6 +262,22 @@ def test_first_candidate_that_is_worse_than_the_initial_model_is_not_released(me
     assert aggregator.releases.current.version == 9
 
 
+@pytest.mark.parametrize(("member_count", "present_count"), [(100, 10), (20, 5), (20, 2)])
+@pytest.mark.parametrize("seed", range(3))
+def test_first_release_is_no_worse_than_an_initial_model_that_few_members_evaluated(
+    member_count, present_count, seed
+):
+    aggregator, generator = FairAggregator({"w": np.zeros(1)}), np.random.default_rng(seed)
+
+    def evaluate(_, weights):
+        return Evaluation(1.5 if weights.any() else 0.5, None, 5000)
+
+    while aggregator.releases.current is None and aggregator.version < 50:
+        member_indexes = generator.choice(member_count, present_count, replace=False)
+        run_paired_round(aggregator, member_indexes, lambda *_: np.ones(1), evaluate)
+    assert not aggregator.releases.current.weights["w"].any()
+
+
 def test_one_member_cannot_delay_the_first_release_with_a_high_loss():
     aggregator = FairAggregator({"w": np.zeros(1)}, strategy="average")
 

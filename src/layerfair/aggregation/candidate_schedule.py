@@ -5,6 +5,7 @@ The regression guard's unpaired losses only propose a version. The paired compar
 
 from dataclasses import dataclass, replace
 
+from layerfair.aggregation.initial_version import find_initial_version
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.records import AggregatorState
 
@@ -53,10 +54,15 @@ def choose_candidate_version(
 ) -> tuple[int, CandidateSchedule] | None:
     """Return the version that becomes a candidate now, and the next schedule.
 
-    Call this while no candidate is open. After None, a due candidate is the moving average.
+    Call this while no candidate is open. After None, a due candidate is the moving average. If the
+    version is no longer retained, the latest one replaces it.
     """
     good_version = state.guard.last_good_version
     if schedule.is_good_version_due and not has_release:
+        # With low attendance, the guard can accept a harmed version. The initial one follows it.
+        initial_version = find_initial_version(state.losses)
+        if schedule.lost_version is not None and initial_version is not None:
+            good_version = initial_version
         return good_version, CandidateSchedule(state.version, proposed_version=good_version)
     # A shift keeps the losses doubled beyond the unscheduled candidate, unlike one broken version.
     is_lasting = state.guard.has_loss_doubled and good_version == schedule.checked_version

@@ -11,10 +11,14 @@ from layerfair.aggregation.paired_comparison import (
     ScorePairs,
     collect_score_pairs,
     compute_clear_change,
+    drop_noisy_members,
     estimate_gain,
+    estimate_variances,
     list_compared_metrics,
+    record_scores,
+    select_worst_off,
 )
-from layerfair.aggregation.records import EvaluationSummary, FloatArray, MemberLoss
+from layerfair.aggregation.records import FloatArray
 
 # The share of a clear change that members without the deciding metric may lose on average.
 _TOLERATED_SHARE = 0.2
@@ -46,7 +50,7 @@ def list_uncompared_groups(
         """Return the gain in the first of `metrics` that a compared member reports."""
         for metric in metrics:
             if (pairs := collect_score_pairs(compared, metric)).member_ids:
-                return estimate_gain(pairs.gains, pairs.weights, outlier_limit).mean
+                return estimate_gain(pairs.gains, outlier_limit).mean
         return 0.0
 
     groups = []
@@ -74,11 +78,7 @@ def is_group_harmed(
     """Return whether the group's clipped loss exceeds `excused_loss`, beyond its noise."""
     # Padding with zero gains ensures that `outlier_limit` members cannot decide for a small group.
     padding = (0, max(0, 2 * outlier_limit + 1 - len(pairs.member_ids)))
-    gain = estimate_gain(
-        np.pad(pairs.gains + excused_loss, padding),
-        np.pad(pairs.weights, padding, constant_values=1),
-        outlier_limit,
-    )
+    gain = estimate_gain(np.pad(pairs.gains + excused_loss, padding), outlier_limit)
     return gain.mean + 2 * gain.standard_error < -tolerated_share * compute_clear_change(pairs)
 
 
@@ -86,7 +86,7 @@ def has_balanced_accuracy_collapsed(
     evaluations: Mapping[str, PairedEvaluation], outlier_limit: int
 ) -> bool:
     """Return whether the clipped balanced accuracy clearly falls, which the AUC does not show."""
-    pairs = collect_score_pairs(evaluations, "balanced_accuracy")
+    pairs = drop_noisy_members(collect_score_pairs(evaluations, "balanced_accuracy"), outlier_limit)
     return bool(pairs.member_ids) and is_group_harmed(pairs, 0.0, outlier_limit, 1.0)
 
 
@@ -94,44 +94,36 @@ def has_declined(
     evaluations: Mapping[str, PairedEvaluation], deciding: ScorePairs, outlier_limit: int
 ) -> bool:
     """Return whether `deciding` falls and the loss rises by a tenth, both beyond their noise."""
+    deciding = drop_noisy_members(deciding, outlier_limit)
     return is_group_harmed(deciding, 0.0, outlier_limit, 0.0) and is_group_harmed(
         collect_score_pairs(evaluations, "loss"), 0.0, outlier_limit
     )
-
-
-def is_worse_than_initial(
-    evaluations: Mapping[str, PairedEvaluation],
-    earlier_losses: Mapping[str, MemberLoss],
-    outlier_limit: int,
-) -> bool:
-    """Return whether the candidate's losses exceed the members' first ones by a tenth.
-
-    Class weights can raise the reported loss from its first value, so a higher AUC or balanced
-    accuracy than on the guard's good version excuses that.
-    """
-    pairs, score_gains = {}, []
-    for member_id, pair in evaluations.items():
-        if (earlier := earlier_losses.get(member_id)) is None:
-            continue
-        candidate = pair.candidate
-        initial = EvaluationSummary(earlier.first, None, candidate.sample_count)
-        pairs[member_id] = PairedEvaluation(candidate, initial)
-        score = candidate.balanced_accuracy if candidate.auc is None else candidate.auc
-        if score is not None and earlier.good_score is not None:
-            score_gains.append(score - earlier.good_score)
-    if len(score_gains) > outlier_limit and np.median(score_gains) > 0:
-        return False
-    losses = collect_score_pairs(pairs, "loss")
-    tolerated_count = min(outlier_limit, (len(losses.member_ids) - 1) // 2)
-    return bool(losses.member_ids) and is_group_harmed(losses, 0.0, tolerated_count)
 
 
 def _estimate_noise(pairs: ScorePairs) -> FloatArray:
     """Return two standard errors of each member's gain. A loss has none, so it must double."""
     if pairs.metric == "loss":
         return np.abs(pairs.release)
-    variances = sum(scores * (1 - scores) for scores in (pairs.candidate, pairs.release))
-    return 2 * np.sqrt(np.maximum(0, variances) / pairs.row_counts)
+    mean_scores = (pairs.candidate + pairs.release) / 2
+    return 2 * np.sqrt(estimate_variances(pairs.metric, mean_scores, pairs.row_counts))
+
+
+def list_falling_members(pairs: ScorePairs, excused_loss: FloatArray | float = 0.0) -> list[str]:
+    """Return the members whose scores clearly fall, beyond `excused_loss` and their own noise."""
+    is_falling = pairs.gains + excused_loss + _estimate_noise(pairs) < -compute_clear_change(pairs)
+    return [pairs.member_ids[index] for index in np.flatnonzero(is_falling)]
+
+
+def excuse_levelling(pairs: ScorePairs, outlier_limit: int) -> FloatArray:
+    """Return the `excused_loss` with which a member may lose as much as the worst-off gain.
+
+    It applies only to members that still score higher than the worst-off did with the release.
+    Otherwise members with many rows, whose falls are always measurable, could block that gain.
+    """
+    worst_off = select_worst_off(pairs, record_scores({}, pairs), outlier_limit)
+    gain = estimate_gain(pairs.gains[worst_off], outlier_limit).mean
+    is_better_off = pairs.candidate > pairs.release[worst_off].mean()
+    return np.where(is_better_off, max(0.0, gain - compute_clear_change(pairs)), 0.0)
 
 
 def count_clear_changes(pairs: ScorePairs) -> float:
@@ -146,11 +138,9 @@ def list_harmed_members(
 
     `other_gain` is the result of `count_clear_changes` for members that `pairs` lacks.
     """
-    gains = pairs.gains + excused_loss
-    if gains.sum() + other_gain * compute_clear_change(pairs) > 0:
+    if (pairs.gains + excused_loss).sum() + other_gain * compute_clear_change(pairs) > 0:
         return []
-    is_harmed = gains + _estimate_noise(pairs) < -compute_clear_change(pairs)
-    return [pairs.member_ids[index] for index in np.flatnonzero(is_harmed)]
+    return list_falling_members(pairs, excused_loss)
 
 
 def list_failing_members(evaluations: Mapping[str, PairedEvaluation]) -> list[str]:

@@ -28,6 +28,10 @@ _HALF_COST_MISSED_COUNT = 2
 _FORGETTING_RATE = 0.05
 # A change of a score by this much is clear, and so is a change of the loss by half.
 _CLEAR_CHANGE = 0.05
+# The `balanced_sample_count` of two rows of a rare class, where one row moves a recall by half.
+_MAX_NOISY_SAMPLE_COUNT = 8
+# The number of standard errors by which such members must differ from the others, as a group.
+_MIN_NOISY_DEVIATION = 2.5
 # A smaller difference of scores is a rounding error.
 SCORE_TOLERANCE = 1e-12
 
@@ -77,11 +81,6 @@ class ScorePairs:
     def gains(self) -> FloatArray:
         return self.candidate - self.release
 
-    @property
-    def weights(self) -> FloatArray:
-        """Row counts relative to the median member's, at most 1: more rows add no weight."""
-        return np.minimum(1, self.row_counts / np.median(self.row_counts))
-
 
 @dataclass(frozen=True)
 class Gain:
@@ -128,6 +127,44 @@ def collect_score_pairs(evaluations: Mapping[str, PairedEvaluation], metric: Met
             rows[member_id] = (*scores, count_effective_rows(metric, *counts))
     columns = np.array(list(rows.values()), np.float64).reshape(-1, 3).T
     return ScorePairs(metric, list(rows), *columns)
+
+
+def estimate_variances(
+    metric: Metric, mean_scores: FloatArray, row_counts: FloatArray
+) -> FloatArray:
+    """Return the variance of a gain between two equally good models that score `mean_scores`.
+
+    The models' errors are presumed independent, and the rows' losses exponentially distributed.
+    """
+    row_variances = mean_scores**2 if metric == "loss" else mean_scores * (1 - mean_scores)
+    return np.asarray(2 * np.maximum(0, row_variances) / row_counts)
+
+
+def find_noisy_members(pairs: ScorePairs, outlier_limit: int) -> NDArray[np.bool_]:
+    """Return a mask of the members whose gains are only the noise of one or two rare rows.
+
+    It is empty if their gains together differ from the other members' beyond chance.
+    """
+    count = _MAX_NOISY_SAMPLE_COUNT
+    is_noisy = pairs.row_counts <= count_effective_rows(pairs.metric, count, count)
+    if is_noisy.all() or not is_noisy.any():
+        return np.zeros_like(is_noisy)
+    other_gain = estimate_gain(pairs.gains[~is_noisy], outlier_limit).mean
+    deviation = abs((pairs.gains[is_noisy] - other_gain).sum())
+    # A single member's scores are often 0 or 1, which would give a variance of 0.
+    mean_score = np.mean((pairs.candidate + pairs.release)[is_noisy], keepdims=True) / 2
+    variance = estimate_variances(pairs.metric, mean_score, pairs.row_counts[is_noisy]).sum()
+    is_chance = deviation <= _MIN_NOISY_DEVIATION * math.sqrt(variance)
+    return is_noisy if is_chance else np.zeros_like(is_noisy)
+
+
+def drop_noisy_members(pairs: ScorePairs, outlier_limit: int) -> ScorePairs:
+    """Omit those of `find_noisy_members`, unless `outlier_limit` of the rest could then decide."""
+    indexes = np.flatnonzero(~find_noisy_members(pairs, outlier_limit))
+    if len(indexes) <= 2 * outlier_limit:
+        return pairs
+    columns = (column[indexes] for column in (pairs.candidate, pairs.release, pairs.row_counts))
+    return ScorePairs(pairs.metric, [pairs.member_ids[index] for index in indexes], *columns)
 
 
 def compute_clear_change(pairs: ScorePairs) -> float:
@@ -198,13 +235,13 @@ def _winsorize_values(values: FloatArray, outlier_limit: int) -> FloatArray:
     return np.clip(values, -get_ranked_value(-values, count), get_ranked_value(values, count))
 
 
-def estimate_gain(gains: FloatArray, weights: FloatArray, outlier_limit: int) -> Gain:
-    gains, shares = _winsorize_values(gains, outlier_limit), weights / weights.sum()
-    mean = float(shares @ gains)
-    return Gain(mean, float(np.linalg.norm(shares * (gains - mean))))
+def estimate_gain(gains: FloatArray, outlier_limit: int) -> Gain:
+    """Every member has the same weight, whatever its number of rows."""
+    gains = _winsorize_values(gains, outlier_limit)
+    return Gain(float(gains.mean()), float(gains.std()) / math.sqrt(len(gains)))
 
 
-def _select_worst_off(
+def select_worst_off(
     pairs: ScorePairs, members: Mapping[str, MemberScore], outlier_limit: int
 ) -> NDArray[np.intp]:
     order = np.argsort([members[key].smoothed for key in pairs.member_ids], kind="stable")
@@ -215,11 +252,8 @@ def estimate_gains(
     pairs: ScorePairs, members: Mapping[str, MemberScore], outlier_limit: int
 ) -> tuple[Gain, Gain]:
     """Return the gain of all members, and that of the worst-off, who may include the outliers."""
-    gains, worst_off = pairs.gains, _select_worst_off(pairs, members, outlier_limit)
-    return (
-        estimate_gain(gains, pairs.weights, outlier_limit),
-        estimate_gain(gains[worst_off], pairs.weights[worst_off], outlier_limit),
-    )
+    gains, worst_off = pairs.gains, select_worst_off(pairs, members, outlier_limit)
+    return estimate_gain(gains, outlier_limit), estimate_gain(gains[worst_off], outlier_limit)
 
 
 def has_clipped_loss(
@@ -228,12 +262,12 @@ def has_clipped_loss(
     """Return whether `estimate_gains` raises the negative gain of a member."""
     return any(
         np.any(gains < np.minimum(0, _winsorize_values(gains, outlier_limit)) - SCORE_TOLERANCE)
-        for gains in (pairs.gains, pairs.gains[_select_worst_off(pairs, members, outlier_limit)])
+        for gains in (pairs.gains, pairs.gains[select_worst_off(pairs, members, outlier_limit)])
     )
 
 
 def compute_reported_gains(pairs: ScorePairs) -> tuple[float, float]:
-    """Return the changes of the mean and of the worst 10%, unweighted and unclipped."""
+    """Return the changes of the mean and of the worst 10%, without clipping."""
     count = math.ceil(len(pairs.member_ids) / 10)
     worst_gains = np.sort(pairs.candidate)[:count] - np.sort(pairs.release)[:count]
     return float(pairs.gains.mean()), float(worst_gains.mean())
@@ -285,5 +319,5 @@ def estimate_unserved_gain(
     gains = np.minimum(pairs.candidate, median) - references
     is_unserved = median - references > 2 * (median - lowest)
     is_credited = is_unserved & (gains > 2 * np.abs(other_gains).max())
-    mean = float(np.mean(gains * is_credited * pairs.weights))
+    mean = float(np.mean(gains * is_credited))
     return mean if mean > margin * _WORST_OFF_SHARE / 2 else 0.0

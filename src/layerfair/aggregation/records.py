@@ -118,6 +118,8 @@ class MemberLoss:
     first_version: int = 0
     # The sum of its `LossComparison.compute_gains` that have excused a higher mean loss.
     credited_gain: float = 0.0
+    # The `score` on `first_version`.
+    first_score: float | None = None
 
 
 @dataclass(frozen=True)

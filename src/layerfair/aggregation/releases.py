@@ -5,18 +5,20 @@ same rows, so a change of their data affects both scores and is not mistaken for
 All intervals and ages are in rounds.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
+from layerfair.aggregation.initial_version import is_worse_than_initial
 from layerfair.aggregation.member_harm import (
     count_clear_changes,
+    excuse_levelling,
     has_balanced_accuracy_collapsed,
     has_declined,
     is_group_harmed,
     is_rare_class_tradeoff,
-    is_worse_than_initial,
     list_failing_members,
+    list_falling_members,
     list_harmed_members,
     list_uncompared_groups,
 )
@@ -31,6 +33,7 @@ from layerfair.aggregation.paired_comparison import (
     compute_clear_change,
     compute_reported_gains,
     convert_absent_members,
+    drop_noisy_members,
     estimate_absence_cost,
     estimate_forgetting,
     estimate_gains,
@@ -56,7 +59,7 @@ _MAX_HARM_DELAY_COUNT = 3
 # A strong win exceeds this multiple of the noise, and twice the margin for absent members.
 _STRONG_NOISE_RATIO = 3
 _CLIPPED_LOSS_NOTE = "; the largest losses were clipped"
-_ADJUSTMENT = "after clipping and weighting by rows"
+_ADJUSTMENT = "after clipping and omitting noise"
 
 
 @dataclass(frozen=True)
@@ -303,23 +306,24 @@ def _compare_models(
         # Absent members do not delay a gain that is clear both overall and for the worst-off.
         margin = min(margin, 2 * clear_change)
         margin *= state.delayed_count < MAX_MISSED_COUNT
-        credit = estimate_unserved_gain(pairs, state.members, outlier_limit, margin)
+        counted = drop_noisy_members(pairs, outlier_limit)
+        credit = estimate_unserved_gain(counted, state.members, outlier_limit, margin)
         if result is None:
-            deciding = pairs
+            compared = [pairs]
             result = _compare_scores(pairs, state.members, outlier_limit, margin, credit)
             for other in all_pairs[1:]:
                 if result is None:
-                    deciding = other
+                    compared.append(other)
                     other_margin = margin / clear_change * compute_clear_change(other)
                     members = record_scores({}, other)
                     result = _compare_scores(other, members, outlier_limit, other_margin)
             if result and result.has_won:
                 result, state = _check_harm(
-                    result, state, measured, deciding, outlier_limit, primary_metric
+                    result, state, measured, compared, outlier_limit, primary_metric
                 )
             elif result:
                 result = result._replace(
-                    has_declined=has_declined(measured, deciding, outlier_limit)
+                    has_declined=has_declined(measured, compared[-1], outlier_limit)
                 )
         if result and result.has_won:
             scores = dict(zip(pairs.member_ids, pairs.candidate.tolist(), strict=True))
@@ -334,25 +338,44 @@ def _check_harm(
     win: _Result,
     state: ReleaseState,
     measured: Mapping[str, PairedEvaluation],
-    deciding: ScorePairs,
+    compared: Sequence[ScorePairs],
     outlier_limit: int,
     primary_metric: Metric,
 ) -> tuple[_Result, ReleaseState]:
-    """Return a loss if `win` harms members that its gains omit or clip, and otherwise `win`."""
+    """Return a loss if `win` harms members that its gains omit or clip, and otherwise `win`.
+
+    The last of `compared` is the deciding metric. Those before it tie, but only after clipping.
+    """
+    deciding = compared[-1]
+    counted = [drop_noisy_members(pairs, outlier_limit) for pairs in compared]
+    falling_ids = {
+        member_id
+        for pairs in counted
+        for member_id in list_falling_members(pairs, excuse_levelling(pairs, outlier_limit))
+    }
+    harmed_ids = set(list_failing_members(measured)).union(*map(list_harmed_members, counted))
+    other_gain = max(0.0, count_clear_changes(counted[-1]))
     groups = list_uncompared_groups(measured, deciding, outlier_limit, primary_metric)
-    harmed_ids = {*list_harmed_members(deciding), *list_failing_members(measured)}
-    other_gain = max(0.0, count_clear_changes(deciding))
     for pairs, excused_loss in groups:
         harmed_ids.update(list_harmed_members(pairs, excused_loss, other_gain))
-        if not is_group_harmed(pairs, excused_loss, outlier_limit):
-            continue
         # A gain in `deciding` has no equivalent in loss, so a clear one is only delayed.
-        if not (
+        is_delayed = (
             win.is_clear and pairs.metric == "loss" and is_rare_class_tradeoff(pairs, deciding)
+        )
+        group_falling_ids = list_falling_members(pairs, excused_loss)
+        if not is_delayed:
+            falling_ids.update(group_falling_ids)
+        # The spread between members counts as chance in `is_group_harmed`, which can hide falls.
+        if len(group_falling_ids) <= outlier_limit and not is_group_harmed(
+            pairs, excused_loss, outlier_limit
         ):
+            continue
+        if not is_delayed:
             reason = f"is worse for the members that report no {_name_metric(deciding)}"
             return _Result(False, f"its {_name_metric(pairs)} {reason}"), state
         harmed_ids.update(pairs.member_ids)
+    if len(falling_ids) > outlier_limit:
+        return _Result(False, "it is clearly worse for too many members"), state
     if harmed_ids and _CLIPPED_LOSS_NOTE not in win.reason:
         win = win._replace(reason=win.reason + _CLIPPED_LOSS_NOTE)
     if any(pairs.gains.min() < -SCORE_TOLERANCE for pairs, _ in groups):
@@ -407,7 +430,9 @@ def _compare_scores(
     The sum of the two gains must exceed its noise by `margin`, unless `credit`, which is the result
     of `estimate_unserved_gain`, offsets each of them.
     """
-    overall, worst_off = estimate_gains(pairs, members, outlier_limit)
+    overall, worst_off = estimate_gains(
+        drop_noisy_members(pairs, outlier_limit), members, outlier_limit
+    )
     total, lower_gain = overall.mean + worst_off.mean, min(overall.mean, worst_off.mean)
     noise = (overall.standard_error + worst_off.standard_error) / 2
     is_clear = abs(overall.mean) - 2 * overall.standard_error > compute_clear_change(pairs)

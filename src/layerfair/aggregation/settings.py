@@ -12,7 +12,7 @@ from layerfair.protocol.policy import (
 from layerfair.protocol.policy import Strategy as Strategy
 
 # Increases whenever the same inputs and settings give another step.
-POLICY_VERSION = 7
+POLICY_VERSION = 8
 
 # Inclusive (minimum, maximum) of every numeric setting.
 _RANGES = {

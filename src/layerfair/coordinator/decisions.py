@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass
 
 from layerfair._support.task_failures import NextWork
+from layerfair.aggregation.initial_version import needs_initial_comparison
 from layerfair.archive.last_known_lookup import read_candidate_scores
 from layerfair.archive.lookup import RoundLookup
 from layerfair.coordinator.candidates import wait_for_release_change
@@ -13,7 +14,7 @@ from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.members import MEMBER_COUNT_RANGES, count_members
-from layerfair.rounds.records import get_revisions
+from layerfair.rounds.records import RetainedVersion, get_revisions, list_records
 from layerfair.rounds.releases.transitions import CHANGE_RANGES, ReleaseChange, plan_decision
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.state import RoundStateReader
@@ -57,7 +58,12 @@ class CandidateDecider:
             return False
         earlier_losses = None
         if (candidate := change.releases.open_candidate) and candidate.release is None:
-            earlier_losses = (await self.term.load_checkpoint(state.published)).state.losses
+            losses = (await self.term.load_checkpoint(state.published)).state.losses
+            snapshot = await self.term.metadata.read(keys.build_range(keys.VERSIONS))
+            versions = [r.version for r in list_records(snapshot, keys.VERSIONS, RetainedVersion)]
+            is_proposed = change.releases.is_proposed_by_guard(candidate.version)
+            if needs_initial_comparison(losses, candidate.version, is_proposed, versions):
+                earlier_losses = losses
         transaction = await asyncio.to_thread(plan_decision, state, change, earlier_losses)
         if transaction is None:
             return True

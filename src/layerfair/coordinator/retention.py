@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from layerfair._support.concurrency import get_seconds_until_tick
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair._support.task_failures import NextWork
+from layerfair.aggregation.initial_version import list_required_versions
 from layerfair.archive.release_lookup import get_release_archive
 from layerfair.coordinator.fenced_term import Term, read_checkpoint
 from layerfair.errors import UnavailableError
@@ -60,11 +61,12 @@ async def expire_versions(term: Term) -> NextWork:
     """Drop old versions that are not pinned and not needed for a restore, or await a change."""
     compared_keys = (keys.OPEN_ROUND, keys.ROLLBACK, *keys.SETTINGS_KEYS)
     snapshot = await term.metadata.read(
-        *compared_keys, keys.PUBLISHED, keys.build_range(keys.VERSIONS)
+        *compared_keys, keys.PUBLISHED, keys.RELEASES, keys.build_range(keys.VERSIONS)
     )
     published = get_record(snapshot, keys.PUBLISHED, Published)
+    state, release = (await term.load_checkpoint(published)).state, get_releases(snapshot).current
     required_versions = {
-        (await term.load_checkpoint(published)).state.guard.last_good_version,
+        *list_required_versions(state, release.version if release else None),
         find_record(snapshot, keys.ROLLBACK, int),
         get_record(snapshot, keys.OPEN_ROUND, OpenRound).restoring_version,
     }
@@ -81,7 +83,7 @@ async def expire_versions(term: Term) -> NextWork:
         await term.commit(
             Transaction(get_revisions(snapshot, *compared_keys, *expired), deletes=expired)
         )
-    input_keys = (*compared_keys, keys.PUBLISHED, keys.VERSIONS)
+    input_keys = (*compared_keys, keys.PUBLISHED, keys.RELEASES, keys.VERSIONS)
     return term.metadata.wait_for_change(input_keys, snapshot.revision)
 
 

@@ -21,6 +21,7 @@ from layerfair.aggregation import (
     Row,
     UpdateSummary,
 )
+from layerfair.aggregation.initial_version import list_required_versions
 from layerfair.aggregation.records import ReleaseReference
 from layerfair.aggregation.settings import Strategy
 from layerfair.errors import ConfigurationError
@@ -383,12 +384,13 @@ class FairAggregator:
 
         self.encodings.round_momentum(self.schema, direction, outcome.layers)
         self._stored_rows[None] = direction
-        self.state = outcome.state
+        self.state, release = outcome.state, self.releases.record.release
+        required_versions = list_required_versions(self.state, release.version if release else None)
         self._versions = {
             version: retained
             for version, retained in self._versions.items()
             if version > self.version - self._retained_count
-            or version in (self.state.guard.last_good_version, *self._pinned_versions)
+            or version in (*required_versions, *self._pinned_versions)
         }
         self._versions[self.version] = weights
         self._detect_ties()

@@ -1,6 +1,6 @@
 """The candidates and releases of a `FairAggregator`, built and decided as on the servers."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import product
 from typing import Any, Self
@@ -15,6 +15,7 @@ from layerfair.aggregation.candidate_schedule import (
     choose_candidate_version,
     compute_average_weight,
 )
+from layerfair.aggregation.initial_version import needs_initial_comparison
 from layerfair.aggregation.records import MemberLoss, ReleaseReference
 from layerfair.aggregation.release_lifecycle import (
     CandidateDecided,
@@ -217,7 +218,6 @@ class ReleaseTracker:
         record = self.record
         record.latest_version = state.version
         record.member_ids = tuple(plan.state.losses)
-        record.earlier_losses = {} if record.release else state.losses
         record.active_count = sum(
             loss.version >= plan.state.version - record.interval
             for loss in plan.state.losses.values()
@@ -228,6 +228,7 @@ class ReleaseTracker:
                 record.apply_event(CandidateDiscarded())
                 self._models.pop("candidate", None)
         if "candidate" in self._models:
+            self._record_initial_losses(state, versions)
             self._decide_candidate()
         if record.release:
             self._update_average(versions[state.version])
@@ -247,7 +248,8 @@ class ReleaseTracker:
         record, schedule = self.record, self.record.lifecycle.schedule
         has_release = record.release is not None
         if choice := choose_candidate_version(schedule, state, record.interval, has_release):
-            record.candidate_version, schedule = choice
+            version, schedule = choice
+            record.candidate_version = version if version in versions else state.version
             self._models["candidate"] = versions[record.candidate_version]
         elif schedule.is_due(state.version, record.interval):
             record.candidate_version = state.version
@@ -257,6 +259,15 @@ class ReleaseTracker:
             return
         record.lifecycle = record.lifecycle.record_candidate(state.version, schedule)
         record.opened_version, record.evaluations = state.version, {}
+        self._record_initial_losses(state, versions)
+
+    def _record_initial_losses(self, state: AggregatorState, versions: Container[int]) -> None:
+        record, version = self.record, self.record.candidate_version
+        is_proposed = record.lifecycle.is_proposed_by_guard(version)
+        is_needed = record.release is None and needs_initial_comparison(
+            state.losses, version, is_proposed, versions
+        )
+        record.earlier_losses = state.losses if is_needed else {}
 
     def _update_average(self, weights: Weights) -> None:
         weight = compute_average_weight(self.record.averaged_count, self.record.interval)
@@ -282,7 +293,6 @@ class ReleaseTracker:
 
     def _decide_candidate(self) -> None:
         record = self.record
-        is_proposed = record.lifecycle.is_proposed_by_guard(record.candidate_version)
         result = decide_candidate(
             record.state,
             record.evaluations,
@@ -293,7 +303,7 @@ class ReleaseTracker:
             has_release=record.release is not None,
             active_count=record.active_count,
             primary_metric=record.primary_metric,
-            earlier_losses=None if is_proposed else record.earlier_losses,
+            earlier_losses=record.earlier_losses,
             is_following_shift=record.lifecycle.schedule.is_following_shift(
                 record.candidate_version
             ),

@@ -11,7 +11,9 @@ import numpy as np
 from layerfair.aggregation.fairness_score import count_effective_rows
 from layerfair.aggregation.paired_comparison import (
     SCORE_TOLERANCE,
+    ScorePairs,
     estimate_gain,
+    find_noisy_members,
     list_compared_metrics,
 )
 from layerfair.aggregation.ranks import compute_outlier_limit
@@ -79,21 +81,21 @@ def _collect_scores(tables: Sequence[ScoreTable], metric: str) -> tuple[FloatArr
 
 
 def _remove_sampling_noise(scores: FloatArray, row_counts: FloatArray, metric: str) -> FloatArray:
-    """Move each score, by at most its sampling error, toward the one that the others predict.
+    """Replace the scores of `find_noisy_members` by those that the others predict.
 
     That is the member's mean over all tables, plus the table's gain as a candidate's is measured.
     """
     is_measured = row_counts > 0
     means = np.sum(scores, axis=0, where=is_measured) / np.maximum(1, is_measured.sum(axis=0))
-    # Twice a row's standard deviation: at most 1 for a score, and about twice the mean for a loss.
-    scales = 2 * np.abs(means) if metric == "loss" else np.ones_like(means)
     adjusted = scores.copy()
     for table_scores, table_counts, mask in zip(adjusted, row_counts, is_measured, strict=True):
-        gains, counts = table_scores[mask] - means[mask], table_counts[mask]
-        weights = np.minimum(1, counts / np.median(counts))
-        gain = estimate_gain(gains, weights, compute_outlier_limit(len(gains))).mean
-        errors = scales[mask] / np.sqrt(counts)
-        table_scores[mask] += np.clip(gain - gains, -errors, errors)
+        indexes = np.flatnonzero(mask)
+        columns = table_scores[mask], means[mask], table_counts[mask]
+        pairs = ScorePairs(metric, list(map(str, indexes)), *columns)
+        outlier_limit = compute_outlier_limit(len(indexes))
+        if (is_noisy := find_noisy_members(pairs, outlier_limit)).any():
+            gain = estimate_gain(pairs.gains[~is_noisy], outlier_limit).mean
+            table_scores[indexes[is_noisy]] = pairs.release[is_noisy] + gain
     return adjusted
 
 

@@ -136,6 +136,7 @@ def record_reports(
             good_loss=record.good_loss if is_comparable else loss,
             score=score,
             good_score=record.good_score if is_comparable else score,
+            first_score=record.first_score if previous else score,
         )
     return recorded
 

@@ -318,7 +318,6 @@ def plan_decision(
     # No decision waits for a member that has never evaluated anything.
     reported_ids = {entry.member_id for entry in (*latest, *(pair.candidate for pair in pairs))}
     member_ids = member_ids & reported_ids or member_ids
-    is_proposed = change.releases.is_proposed_by_guard(candidate.version)
     result = decide_candidate(
         change.decision_state if candidate.release else ReleaseState(),
         {
@@ -337,7 +336,7 @@ def plan_decision(
         ),
         is_automatic=state.settings.release_approval == "automatic",
         primary_metric=change.primary_metric,
-        earlier_losses=None if is_proposed else earlier_losses,
+        earlier_losses=earlier_losses,
         is_following_shift=change.releases.schedule.is_following_shift(candidate.version),
     )
     if result is None:
