@@ -43,4 +43,4 @@ Exact sums also make a summary independent of the order of the rows, which the f
 ## Tables
 
 Of 76 variants of a CSV file, none was silently misread. Amounts such as `$1,234.50` and `(7)` were refused at first, and are now read, since ledgers have them.
-Only pandas' Python engine tells a short row from empty cells, so the slower engine is used.
+Files are read with the `csv` module and openpyxl, in [one pass](bugs/label-and-id-read-from-another-table.md).

@@ -8,10 +8,15 @@ import pytest
 from openpyxl import Workbook, load_workbook
 
 from layerfair.errors import ConfigurationError
-from layerfair.tables.identifiers import encode_results, read_identifiers
+from layerfair.tables.identifiers import encode_results
+from layerfair.tables.reading import read_columns
 
 IDS = ["1.0", "1", "TRUE", "true", "a  b ", "007", "1e5", "NA", "", "e\u0301", "+1 (555) 0100"]
 IDS += ["-7", '"a",b', "a\nb", "12345678901234567890"]
+
+
+def read_identifiers(path, name, encoding):
+    return read_columns(path, verbatim_columns=[name], encoding=encoding).texts[name]
 
 
 def create_results(identifiers):
@@ -56,3 +61,8 @@ def test_id_that_is_a_formula_is_written_only_as_a_workbooks_text(formula):
 def test_workbook_refuses_an_id_that_it_would_change():
     with pytest.raises(ConfigurationError, match="cannot hold the ID"):
         encode_results(create_results(["a\rb"]), ".xlsx")
+
+
+def test_results_are_not_written_as_csv_under_another_formats_suffix():
+    with pytest.raises(ConfigurationError, match=r"cannot write a \.xls file"):
+        encode_results(create_results(["1"]), ".xls")

@@ -199,3 +199,18 @@ def test_mostly_empty_column_is_reported_unless_it_was_so_in_the_statistics(capl
     assert "column 'amount' has no number in 99 of its 100 rows" in caplog.text
     preprocessing.transform(create_table(40, channel=["atm", "web.", "atm", "atm"] * 10))
     assert "has ['web.'] instead of ['atm', 'web']" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("values", "scale"),
+    [
+        ([0.3, 0.1 + 0.2], 1),
+        ([0.1, float(np.float32(0.1))], 1),
+        ([0, 0.1 + 0.2 - 0.3], 1),
+        ([1.7e9, 1.7e9 + 100], 50),
+        ([1e-6, 3e-6], 1e-6),
+    ],
+)
+def test_rounding_errors_are_not_amplified(values, scale):
+    result = pool_tables([{"x": values}] * 3, numeric_columns=["x"])
+    assert Preprocessing.from_statistics(result).standardizations["x"].scale == pytest.approx(scale)

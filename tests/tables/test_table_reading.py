@@ -72,7 +72,7 @@ def test_categories_are_the_same_from_a_dataframe_and_from_its_csv_file(tmp_path
         (PLAIN.replace(",7,", ",inf,"), "row 5 has 'inf'"),
         (PLAIN.replace(",7,", ",1e200,"), "row 5 .* exceeds 1e"),
         (PLAIN.replace(",7,", ',"7,5",'), "row 5 has '7,5'"),
-        (PLAIN.replace("1234.5", "1,234.5"), "line 2"),
+        (PLAIN.replace("1234.5", "1,234.5"), "row 2 has 4 of the header's 3 cells"),
         (PLAIN + "5,1", "row 6 has 2 of the header's 3 cells"),
         (PLAIN + "Total,1241.25,\n", r"row 6 \('Total'\) looks like a summary"),
         (PLAIN.replace("web", '"web'), "cannot read the table"),
@@ -115,3 +115,48 @@ def test_preprocessing_standardizes_and_encodes_in_a_fixed_order():
     assert features.tolist() == [[2455, 0, 1], [0, 1, 0], [-14.5, 0, 0], [0, 0, 0]]
     with pytest.raises(ConfigurationError, match=r"standardizations\.amount\.scale = 0"):
         Preprocessing.from_json(preprocessing.to_json().replace(b"0.5", b"0"))
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        (['"228,19",5.609', '"3,5",12'], [[228.19, 5609], [3.5, 12]]),
+        (['12.50,"$6,178"'], [[12.5, 6178]]),
+        (["1.234,5.609"], [[1.234, 5.609]]),
+        (['"2,5",0.25'], [[2.5, 0.25]]),
+        ([" $-   ,TRUE", " $(7.00),false"], [[0, 1], [-7, 0]]),
+        (['"1.234,5",1', *["1.000,2"] * 3, '"0,5",3'], [[1234.5, 1], *[[1000, 2]] * 3, [0.5, 3]]),
+        (['"2,5",0.25', "1,5.609"], "row 3 has '5.609' .* beside '0.25' in 'b' and '2,5' in 'a'"),
+        (['"1,234",1', '"1,20",2', '"12,500",3'], "row 2 has '1,234' .* is ambiguous"),
+    ],
+)
+def test_whole_table_decides_the_decimal_mark(tmp_path, rows, expected):
+    (path := tmp_path / "table.csv").write_text("\n".join(["a,b", *rows]))
+    if isinstance(expected, str):
+        with pytest.raises(ConfigurationError, match=expected):
+            read_table(path, ["a", "b"])
+    else:
+        assert read_table(path, ["a", "b"]).to_numpy().tolist() == expected
+
+
+def test_decimal_mark_is_decided_across_blocks_and_by_other_columns(tmp_path):
+    (path := tmp_path / "table.csv").write_text("a,b\n" + "1.234,7\n" * 2000 + '"1,5",7\n' * 50)
+    assert read_table(path, ["a"])["a"].tolist() == [1234] * 2000 + [1.5] * 50
+    path.write_text('a,b\n1.234,"7,5"\n')
+    with pytest.raises(ConfigurationError, match="is ambiguous"):
+        read_table(path, ["a"])
+
+
+def test_file_that_is_marked_as_utf8_is_refused_with_another_encoding(tmp_path):
+    (path := tmp_path / "table.csv").write_text(PLAIN, encoding="utf-8-sig")
+    with pytest.raises(
+        ConfigurationError, match="marked as UTF-8 text, but the encoding is cp1252"
+    ):
+        read_table(path, ["amount"], encoding="cp1252")
+
+
+def test_stored_vocabulary_matches_the_spellings_that_earlier_releases_read():
+    vocabulary = ["2024-01-05 00:00:00", "5411", "5411,0", "742"]
+    preprocessing = Preprocessing(standardizations={}, vocabularies={"code": vocabulary})
+    table = pd.DataFrame({"code": ["2024-01-05", "5411.0", "5411,0", "0742"]})
+    assert np.array_equal(preprocessing.transform(table), np.eye(4))

@@ -74,18 +74,24 @@ def update_scorer_file(
     """Replace SCORER with one of the current release, unless that is clearly worse."""
     if not find_spec("torch"):
         raise ConfigurationError("building a scorer needs PyTorch; install layerfair[torch]")
-    from layerfair.tables import read_table
+    from layerfair.tables.reading import get_complete_column, read_columns
     from layerfair.torch.scorer import update_scorer
 
-    def read_column(table_path: Path, name: str) -> Any:
-        return read_table(table_path, [name], decimal=decimal, encoding=encoding)[name].to_numpy()
+    # `preprocess` requires the same names, and only one sheet may have them, so the rows agree.
+    validation_names, baseline = [label_column], None
+    if baseline_column:
+        validation_names.append(baseline_column)
+        columns = read_columns(
+            validation_path, validation_names, decimal=decimal, encoding=encoding
+        )
+        baseline = get_complete_column(validation_path, columns, baseline_column)
 
     def preprocess(table_path: Path, attachments: dict[str, bytes]) -> tuple[Any, Any]:
-        preprocessing = _get_preprocessing(attachments)
-        features = preprocessing.transform(
-            table_path, optional_columns=optional_columns or (), decimal=decimal, encoding=encoding
+        names = validation_names if table_path == validation_path else [label_column]
+        features, columns = _get_preprocessing(attachments).read_features(
+            table_path, names, (), optional_columns or (), decimal, encoding
         )
-        return features, read_column(table_path, label_column)
+        return features, get_complete_column(table_path, columns, label_column)
 
     report = update_scorer(
         kit,
@@ -94,7 +100,7 @@ def update_scorer_file(
         training_path,
         validation_path,
         preprocess=preprocess,
-        baseline=read_column(validation_path, baseline_column) if baseline_column else None,
+        baseline=baseline,
         refit=refit,
         alert_rate=alert_rate,
         local_tensors=local_tensors or (),
@@ -125,20 +131,18 @@ def score_table(
     if output_path.exists() and any(map(output_path.samefile, (path, table_path))):
         raise ConfigurationError(f"--output {output_path} is also an input")
     scorer = Scorer(path)
-    preprocessing = _get_preprocessing(scorer.attachments)
-    features = preprocessing.transform(
-        table_path, optional_columns=optional_columns or (), decimal=decimal, encoding=encoding
+    features, columns = _get_preprocessing(scorer.attachments).read_features(
+        table_path, (), [id_column] if id_column else (), optional_columns or (), decimal, encoding
     )
     outputs = scorer.score_rows(features)
-    import pandas as pd  # `transform` has reported its absence.
+    import pandas as pd  # `read_features` has reported its absence.
 
-    from layerfair.tables.identifiers import encode_results, read_identifiers
+    from layerfair.tables.identifiers import encode_results
 
     table = pd.DataFrame(outputs["probabilities"]).add_prefix("probability_")
     if "alert" in outputs:
         table = pd.DataFrame({"probability": table["probability_1"], "alert": 1 * outputs["alert"]})
     if id_column:
-        identifiers = read_identifiers(table_path, id_column, encoding)
-        table.insert(0, id_column, identifiers, allow_duplicates=True)
+        table.insert(0, id_column, columns.texts[id_column], allow_duplicates=True)
     replace_file(output_path, encode_results(table, output_path.suffix))
     typer.echo(f"Wrote the scores of {len(table)} rows to {output_path}.")

@@ -2,83 +2,165 @@
 
 import re
 import unicodedata
+from collections import Counter
+from collections.abc import Sequence
+from enum import IntEnum
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
-import pandas as pd
 from numpy.typing import NDArray
 
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.statistics import MAX_MAGNITUDE
+from layerfair.tables.sheets import NumberCell
 
 _MISSING_NUMBERS = ("", "na", "n/a", "#n/a", "nan", "null", "none")
 _INTEGER_AS_FLOAT = re.compile(r"(-?[0-9]+)\.0")
+_SEPARATORS = ",. '\u2019\u00a0\u202f"
+_DIGIT_CLASSES = str.maketrans("23456789", "11111111")
+# A few mistyped cells must not decide the meaning of many ambiguous ones.
+_MIN_DECISIVE_SHARE = 0.02
 
 
-def _build_number_pattern(decimal: str, separators: str) -> str:
-    integer = rf"(?:[0-9]+|[1-9][0-9]{{0,2}}(?:[{separators}][0-9]{{3}})+)"
-    return rf"[-+]?(?:{integer}(?:[{decimal}][0-9]*)?|[{decimal}][0-9]+)(?:e[-+]?[0-9]+)?"
+class _Kind(IntEnum):
+    INTEGER, POINT, COMMA, AMBIGUOUS, MISSING, ZERO, ONE, INVALID = range(8)
 
 
-def _parse_texts(texts: "pd.Series[str]", decimal: str) -> NDArray[np.float64]:
-    """Return NaN for each text that is no number with this decimal mark."""
-    separators = ",. '\u2019\u00a0\u202f".replace(decimal, "")
-    numbers = texts.where(texts.str.fullmatch(_build_number_pattern(decimal, separators)), "nan")
-    numbers = numbers.str.replace(f"[{separators}]", "", regex=True).str.replace(decimal, ".")
-    return np.array([float(text) for text in numbers], np.float64)
+_KINDS_BY_MARK = {".": _Kind.POINT, ",": _Kind.COMMA}
 
 
-def _create_cell_error(column: "pd.Series[Any]", is_invalid: Any, problem: str) -> Exception:
-    index = int(np.argmax(is_invalid))
-    return ConfigurationError(
-        f"row {column.index[index]} has {str(column.iloc[index])!r:.80} in column "
-        f"{column.name!r}, which {problem}"
+def _build_number_pattern(decimal: str) -> re.Pattern[str]:
+    integer = rf"(?:[0-9]+|[1-9][0-9]{{0,2}}(?:[{_SEPARATORS.replace(decimal, '')}][0-9]{{3}})+)"
+    return re.compile(
+        rf"[-+]?(?:{integer}(?:[{decimal}][0-9]*)?|[{decimal}][0-9]+)(?:e[-+]?[0-9]+)?"
     )
 
 
-def _parse_text_cells(
-    cells: "pd.Series[Any]", decimal: str | None, is_localized: bool
-) -> NDArray[np.float64]:
-    texts = cells.astype(str).str.strip().str.lower().str.replace("\u2212", "-")
-    # Spreadsheets' accounting format writes -7 as ($7.00) or $ (7.00).
-    texts = texts.str.replace(r"^([-(]?)\$ *", r"\1", regex=True)
-    texts = texts.str.replace(r"^\((.+)\)$", r"-\1", regex=True)
-    is_present = ~texts.isin(_MISSING_NUMBERS).to_numpy()
-    has_commas = texts.str.contains(",").any()
-    marks = decimal or (".," if is_localized or has_commas else ".")
-    readings = [_parse_texts(texts, mark) for mark in marks]
-    readings.sort(key=lambda values: int(np.isnan(values).sum()))
-    if (is_invalid := is_present & np.isnan(readings[0])).any():
-        problem = "is not a number; write it without a unit, or leave the cell empty"
-        raise _create_cell_error(cells, is_invalid, problem)
-    is_other_valid = not np.isnan(readings[-1][is_present]).any()
-    if is_other_valid and (is_ambiguous := is_present & (readings[0] != readings[-1])).any():
-        problem = "is ambiguous; name the decimal mark with --decimal or decimal="
-        raise _create_cell_error(cells, is_ambiguous, problem)
-    return readings[0]
+_POINT_NUMBER, _COMMA_NUMBER = map(_build_number_pattern, ".,")
 
 
-def parse_numbers(
-    column: "pd.Series[Any]", decimal: str | None, is_localized: bool
-) -> NDArray[Any]:
-    """Without `decimal`, the mark is the only one with which every cell is a number.
+@lru_cache(2**14)
+def _classify_number(text: str) -> _Kind:
+    text = text.strip().lower().replace("\u2212", "-")
+    if text in _MISSING_NUMBERS:
+        return _Kind.MISSING
+    # Spreadsheets' accounting format writes 0 as $ -, and -7 as ($7.00) or $ (7.00).
+    if text == "false" or re.fullmatch(r"\$ *-", text):
+        return _Kind.ZERO
+    if text == "true":
+        return _Kind.ONE
+    text = re.sub(r"^\((.+)\)$", r"-\1", re.sub(r"^([-(]?)\$ *", r"\1", text))
+    if not _POINT_NUMBER.fullmatch(text):
+        return _Kind.COMMA if _COMMA_NUMBER.fullmatch(text) else _Kind.INVALID
+    if not _COMMA_NUMBER.fullmatch(text):
+        return _Kind.POINT
+    return _Kind.AMBIGUOUS if "." in text or "," in text else _Kind.INTEGER
 
-    It is the point for a column without commas, unless `is_localized`.
+
+def has_decimal_commas(cells: Sequence[str]) -> bool:
+    """Return whether the cells are numbers, and only a decimal comma can explain them."""
+    kinds = {_classify_number(cell.translate(_DIGIT_CLASSES)) for cell in cells}
+    return _Kind.COMMA in kinds and not kinds & {_Kind.POINT, _Kind.INVALID}
+
+
+def _convert_numbers(text: str, is_selected: NDArray[np.bool_], decimal: str) -> NDArray[Any]:
+    """Convert the selected lines of `text`, which are numbers with this decimal mark."""
+    table = str.maketrans(f"{decimal}(\u2212", ".--", f"$){_SEPARATORS.replace(decimal, '')}")
+    return np.array(text.translate(table).split("\n"), object)[is_selected].astype(np.float64)
+
+
+def create_cell_error(name: str, row: object, cell: object, problem: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"row {row} has {str(cell)!r:.80} in column {name!r}, which {problem}"
+    )
+
+
+class NumberColumn:
+    """Collects blocks of cells. Only the whole table decides the meaning of 1,234 and 1.234."""
+
+    def __init__(self, name: str, decimal: str | None) -> None:
+        self.name, self._decimal = name, decimal
+        self.counts = Counter[int]()
+        self.examples: dict[int, tuple[object, str]] = {}
+        """The row and text of the first cell of each kind."""
+        self.has_commas = False
+        self._blocks: dict[str, list[NDArray[np.float64]]] = {".": [], ",": []}
+
+    def add_values(self, values: NDArray[np.float64]) -> None:
+        for blocks in self._blocks.values():
+            blocks.append(values)
+
+    def add_cells(self, rows: Sequence[object], cells: Sequence[str]) -> None:
+        values, texts = np.full(len(cells), np.nan), cells
+        if NumberCell in set(map(type, cells)):
+            values[:] = [cell.value if isinstance(cell, NumberCell) else np.nan for cell in cells]
+            texts = ["" if isinstance(cell, NumberCell) else cell for cell in cells]
+        # One string for all cells, and few distinct patterns of digits, keep the loops in C.
+        if (text := "\n".join(texts)).count("\n") >= len(texts):
+            text = "\n".join(cell.replace("\n", "\r") for cell in texts)
+        patterns = text.translate(_DIGIT_CLASSES).split("\n")
+        kinds = np.frombuffer(bytes(map(_classify_number, patterns)), np.uint8)
+        self.has_commas |= "," in text
+        for kind, count in enumerate(np.bincount(kinds).tolist()):
+            if count:
+                index = int(np.argmax(kinds == kind))
+                self.examples.setdefault(kind, (rows[index], cells[index]))
+                self.counts[kind] += count
+        self._check_kinds()
+        values[kinds == _Kind.ZERO], values[kinds == _Kind.ONE] = 0, 1
+        mark, is_number = "," if self.counts[_Kind.COMMA] else ".", kinds <= _Kind.AMBIGUOUS
+        values[is_number] = _convert_numbers(text, is_number, mark)
+        other_mark, other_values = ".,".replace(mark, ""), values
+        if (is_ambiguous := kinds == _Kind.AMBIGUOUS).any():
+            other_values = values.copy()
+            other_values[is_ambiguous] = _convert_numbers(text, is_ambiguous, other_mark)
+        self._blocks[mark].append(values)
+        self._blocks[other_mark].append(other_values)
+
+    def create_error(self, kind: _Kind, problem: str) -> ConfigurationError:
+        return create_cell_error(self.name, *self.examples[kind], problem)
+
+    def _check_kinds(self) -> None:
+        if self.counts[_Kind.INVALID]:
+            problem = "is not a number; write it without a unit, or leave a missing value empty"
+            raise self.create_error(_Kind.INVALID, problem)
+        mark = self._decimal or max(".,", key=lambda mark: self.counts[_KINDS_BY_MARK[mark]])
+        if self.counts[kind := _KINDS_BY_MARK[".,".replace(mark, "")]]:
+            origin = "that was named" if self._decimal else "of the column's other cells"
+            raise self.create_error(
+                kind, f"is not a number with the decimal mark {mark!r} {origin}"
+            )
+
+    def take_values(self, decimal: str) -> NDArray[np.float64]:
+        """Return all values, and free the blocks."""
+        blocks, self._blocks = self._blocks[decimal], {}
+        return np.concatenate([np.empty(0), *blocks])
+
+
+def choose_decimal_mark(columns: Sequence[NumberColumn], is_localized: bool) -> str:
+    """Return the mark of the ambiguous cells, which the table's other cells must show.
+
+    It is the point for a table without commas in its numbers, unless `is_localized`.
     """
-    if column.dtype.kind in "biuf":
-        values = column.to_numpy(np.float64, na_value=np.nan)
-    else:
-        cells = column.astype(object)
-        is_number = cells.isna() | cells.map(lambda cell: isinstance(cell, int | float))
-        values = np.full(len(cells), np.nan)
-        values[is_number] = cells[is_number].to_numpy(np.float64, na_value=np.nan)
-        values[~is_number] = _parse_text_cells(cells[~is_number], decimal, is_localized)
-    if (is_too_large := np.abs(values) > MAX_MAGNITUDE).any():
-        raise _create_cell_error(column, is_too_large, f"exceeds {MAX_MAGNITUDE:g} in magnitude")
-    return values
+    counts = sum((column.counts for column in columns), Counter[int]())
+    if not counts[_Kind.AMBIGUOUS] or not (is_localized or any(c.has_commas for c in columns)):
+        return "."
+    problem = "is ambiguous; name the decimal mark with --decimal or decimal="
+    if counts[_Kind.POINT] and counts[_Kind.COMMA]:
+        examples = [
+            next(f"{c.examples[kind][1]!r:.40} in {c.name!r}" for c in columns if c.counts[kind])
+            for kind in (_Kind.POINT, _Kind.COMMA)
+        ]
+        problem = f"is ambiguous beside {' and '.join(examples)}; use one decimal mark in the table"
+    elif counts[_Kind.POINT] + counts[_Kind.COMMA] >= max(
+        min(2, counts[_Kind.AMBIGUOUS]), _MIN_DECISIVE_SHARE * counts[_Kind.AMBIGUOUS]
+    ):
+        return "," if counts[_Kind.COMMA] else "."
+    column = next(column for column in columns if column.counts[_Kind.AMBIGUOUS])
+    raise column.create_error(_Kind.AMBIGUOUS, problem)
 
 
-def _format_category(cell: object) -> str:
+def _format_category(cell: str) -> str:
     """Write 5411.0 as 5411, since pandas converts integers to floats if one is missing."""
     text = " ".join(unicodedata.normalize("NFC", str(cell)).rstrip("\0").split())
     if text.lower() in ("true", "false"):  # Excel, Python and databases differ in their case.
@@ -86,6 +168,6 @@ def _format_category(cell: object) -> str:
     return match[1] if (match := _INTEGER_AS_FLOAT.fullmatch(text)) else text
 
 
-def parse_categories(column: "pd.Series[Any]") -> NDArray[Any]:
-    indexes, cells = pd.factorize(column)  # The index of a missing cell is -1.
-    return np.array([*map(_format_category, cells), ""], object)[indexes]
+def parse_categories(cells: Sequence[str]) -> list[str]:
+    categories = {cell: _format_category(cell) for cell in set(cells)}
+    return list(map(categories.__getitem__, cells))

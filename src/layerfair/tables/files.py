@@ -1,132 +1,72 @@
-"""Locate the header and the rows of a table in a CSV file or an Excel workbook."""
+"""Open a CSV file or an Excel workbook at the header that has the requested columns."""
 
+import codecs
 import csv
-import re
-from collections.abc import Iterable, Sequence
-from itertools import islice
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from io import BufferedReader
+from itertools import chain, islice
 from os import PathLike
 from pathlib import Path
-from zipfile import BadZipFile
-
-import pandas as pd
+from typing import cast
 
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.statistics import normalize_column_name
+from layerfair.tables.sheets import MAX_HEADER_ROW_NUMBER, Row, Sheet, find_header
+from layerfair.tables.workbooks import open_workbook
 
 _DELIMITERS = ",;\t|"
-_MAX_HEADER_INDEX = 30
-_SUMMARY_LABEL = re.compile(r"(grand |sub)?totals?:?|sum:?", re.IGNORECASE)
+UNSUPPORTED_SUFFIXES = (".xls", ".xlsb", ".ods", ".parquet", ".numbers", ".gz", ".zip")
 
 
-def _count_matches(row: Iterable[object], names: Sequence[str]) -> int:
-    headers = {normalize_column_name(str(cell)) for cell in row}
-    return len(headers.intersection(map(normalize_column_name, names)))
-
-
-def _find_header(rows: Sequence[Sequence[object]], names: Sequence[str]) -> tuple[int, int, int]:
-    """Return the match count, cell count and index of the first row with the most of `names`."""
-    scores = [(_count_matches(row, names), len(row), index) for index, row in enumerate(rows)]
-    return max(scores, key=lambda score: score[0], default=(0, 0, 0))
-
-
-def select_columns(
-    rows: pd.DataFrame, header: Sequence[object], names: Sequence[str]
-) -> pd.DataFrame:
-    headers, indexes = [normalize_column_name(str(cell)) for cell in header], []
-    for name in names:
-        if (count := headers.count(normalize_column_name(name))) != 1:
-            raise ConfigurationError(
-                f"{count or 'no'} columns are named {name!r}; the header is {list(header)!r:.300}"
-            )
-        indexes.append(headers.index(normalize_column_name(name)))
-    return rows.iloc[:, indexes].set_axis(list(names), axis="columns")
-
-
-def _read_csv(path: Path, names: Sequence[str], encoding: str) -> tuple[pd.DataFrame, str]:
-    """Return the rows from the header on, indexed by their number, and the delimiter."""
-    with path.open(encoding=encoding, newline="") as file:
-        lines = [line.removeprefix("\ufeff") for line in islice(file, _MAX_HEADER_INDEX)]
-    first_rows = {
-        d: list(csv.reader(lines, delimiter=d, skipinitialspace=True)) for d in _DELIMITERS
-    }
-    headers = {delimiter: _find_header(rows, names) for delimiter, rows in first_rows.items()}
-    delimiter = max(headers, key=lambda delimiter: headers[delimiter][:2])
-    header_index = headers[delimiter][2]
-    if not lines:
-        return pd.DataFrame(), delimiter
-    header = first_rows[delimiter][header_index]
-    select_columns(pd.DataFrame([header]), header, names)  # Explains the parser's errors best.
-    # Only the Python engine distinguishes a short row, as NaN, from empty cells.
-    rows = pd.read_csv(
-        path,
-        sep=delimiter,
-        header=None,
-        skiprows=header_index,
-        dtype=object,
-        keep_default_na=False,
-        skip_blank_lines=False,
-        skipinitialspace=True,
-        encoding=encoding,
-        engine="python",
-    )
-    return rows.set_axis(rows.index + header_index + 1), delimiter
-
-
-def _read_workbook(path: Path, names: Sequence[str]) -> pd.DataFrame:
-    """Return the rows from the header on, of the only sheet that has the most of `names`."""
-    sheets = pd.read_excel(
-        path, None, header=None, dtype=object, na_filter=False, engine="openpyxl"
-    )
-    headers = {
-        title: _find_header(rows.head(_MAX_HEADER_INDEX).to_numpy().tolist(), names)
-        for title, rows in sheets.items()
-    }
-    if len(titles := [title for title in headers if headers[title][0] == len(names)]) > 1:
-        raise ConfigurationError(f"the sheets {titles} all have the columns; save one by itself")
-    title = max(headers, key=lambda title: headers[title][0])
-    return sheets[title].set_axis(sheets[title].index + 1).iloc[headers[title][2] :]
-
-
-def _select_data_rows(rows: pd.DataFrame) -> pd.DataFrame:
-    """Drop the header, its repetitions and blank rows. Refuse a row that is no record."""
-    texts = rows.fillna("").map(lambda cell: str(cell).strip())
-    is_data = (texts != "").any(axis="columns") & (texts != texts.iloc[0]).any(axis="columns")
-    rows, column_count = rows[is_data], int((texts.iloc[0] != "").to_numpy().nonzero()[0][-1]) + 1
-    if (is_short := rows.iloc[:, column_count - 1].isna()).any():
-        cells = rows[is_short].iloc[0].dropna()
-        raise ConfigurationError(
-            f"row {cells.name} has {len(cells)} of the header's {column_count} cells: "
-            f"{cells.tolist()!r:.200}; complete or delete it"
-        )
-    for number, row in texts[is_data].tail(3).iterrows():
-        if _SUMMARY_LABEL.fullmatch(label := next(filter(None, row))):
-            raise ConfigurationError(f"row {number} ({label!r}) looks like a summary; delete it")
-    return rows
-
-
-def read_cells(
-    source: str | PathLike[str], names: Sequence[str], encoding: str
-) -> tuple[pd.DataFrame, bool]:
-    """Return the cells of the columns, and whether the delimiter allows for decimal commas."""
-    path, delimiter = Path(source).expanduser(), ","
+def _parse_rows(lines: Iterator[str], delimiter: str, first_number: int) -> Iterator[Row]:
+    number = first_number
     try:
-        if path.suffix.lower() in (".xlsx", ".xlsm"):
-            rows = _read_workbook(path, names)
-        elif path.suffix.lower() in (".xls", ".ods", ".parquet", ".numbers"):
-            raise ConfigurationError("expected a CSV or .xlsx file; save the table as one")
-        else:
-            rows, delimiter = _read_csv(path, names, encoding)
-    except ConfigurationError:
-        raise
+        for row in csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True):
+            yield row
+            number += 1
+    except csv.Error as error:
+        raise ConfigurationError(
+            f"cannot read the table at row {number}: {error}. A cell that starts with a quote "
+            "must end with one, and double each quote within it"
+        ) from None
+
+
+@contextmanager
+def _open_csv(path: Path, names: Sequence[str], encoding: str) -> Iterator[Sheet]:
+    with path.open(encoding=encoding, newline="") as file:
+        is_utf8 = codecs.lookup(encoding).name.startswith("utf-8")
+        if not is_utf8 and cast(BufferedReader, file.buffer).peek(3)[:3] == codecs.BOM_UTF8:
+            raise ConfigurationError(f"it is marked as UTF-8 text, but the encoding is {encoding}")
+        # Concatenated files have a byte order mark before each header.
+        lines: Iterator[str] = (line.removeprefix("\ufeff") for line in file)
+        first_lines = list(islice(lines, MAX_HEADER_ROW_NUMBER))
+        headers = {
+            d: find_header(list(csv.reader(first_lines, delimiter=d, skipinitialspace=True)), names)
+            for d in _DELIMITERS
+        }
+        delimiter = max(headers, key=lambda delimiter: headers[delimiter][:2])
+        lines = chain(first_lines, lines)
+        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+        titles = list(islice(reader, headers[delimiter][2]))
+        header = next(reader, [])
+        yield Sheet(titles, header, _parse_rows(lines, delimiter, len(titles) + 2), delimiter)
+
+
+@contextmanager
+def open_sheet(source: str | PathLike[str], names: Sequence[str], encoding: str) -> Iterator[Sheet]:
+    path = Path(source).expanduser()
+    if path.suffix.lower() in UNSUPPORTED_SUFFIXES:
+        raise ConfigurationError("expected a CSV or .xlsx file; save the table as one")
+    is_workbook = path.suffix.lower() in (".xlsx", ".xlsm")
+    try:
+        with (
+            open_workbook(path, names) if is_workbook else _open_csv(path, names, encoding) as sheet
+        ):
+            yield sheet
     except UnicodeError as error:
         raise ConfigurationError(
             f'it is not {encoding} text; save it as "CSV UTF-8", or name its encoding, such as '
             f"cp1252 or utf-16 ({error})"
         ) from None
-    except (OSError, ValueError, LookupError, BadZipFile, csv.Error) as error:
+    except (OSError, LookupError, csv.Error) as error:
         raise ConfigurationError(f"cannot read the table: {error}") from None
-    if rows.empty:
-        raise ConfigurationError("the table is empty")
-    header = rows.iloc[0].fillna("").tolist()
-    select_columns(rows.head(1), header, names)
-    return select_columns(_select_data_rows(rows), header, names), delimiter != ","

@@ -1,29 +1,21 @@
-"""Copy a column of IDs from a table to a file of results, without changing any of them."""
+"""Write a file of results, without changing any of their IDs."""
 
 import csv
 import io
 import re
-from pathlib import Path
 
 import pandas as pd
 from openpyxl import Workbook
 from openpyxl.cell import WriteOnlyCell
 
 from layerfair.errors import ConfigurationError
-from layerfair.tables.files import read_cells
+from layerfair.tables.files import UNSUPPORTED_SUFFIXES
 
 # Spreadsheets evaluate such text in a CSV file, even in quotes. After a sign, only a call or a link
 # has an effect, so phone numbers and base64 pass.
 _FORMULA = re.compile(r"\s*(=|[-+@].*(\w\(|[|!]))", re.DOTALL)
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0b-\x1f]")
 _MAX_SHEET_ROW_COUNT = 2**20 - 1
-
-
-def read_identifiers(path: Path, name: str, encoding: str) -> list[str]:
-    """Return the text of the column's cell in each row that `read_table` finds."""
-    cells = read_cells(path, [name], encoding)[0][name].fillna("")
-    # A workbook's logical cell is shown in upper case.
-    return [str(cell).upper() if isinstance(cell, bool) else str(cell) for cell in cells]
 
 
 def encode_results(results: pd.DataFrame, suffix: str) -> bytes:
@@ -33,6 +25,10 @@ def encode_results(results: pd.DataFrame, suffix: str) -> bytes:
         if text := next(filter(_CONTROL_CHARACTER.search, texts), None):
             raise ConfigurationError(f"a workbook cannot hold the ID {text!r:.80}; write CSV")
         return _encode_workbook(results)
+    if suffix.lower() in (".xlsm", *UNSUPPORTED_SUFFIXES):
+        raise ConfigurationError(
+            f"cannot write a {suffix} file; give --output the suffix .csv or .xlsx"
+        )
     if text := next(filter(_FORMULA.match, texts), None):
         raise ConfigurationError(
             f"a spreadsheet would run the ID {text!r:.80} in a CSV file as a formula; "

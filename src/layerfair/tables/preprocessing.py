@@ -2,23 +2,26 @@
 
 import logging
 import math
-import unicodedata
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
-from typing import Annotated, Any, Literal, Self
+from typing import TYPE_CHECKING, Annotated, Any, Literal, Self
 
 import numpy as np
 from numpy.typing import NDArray
 from pydantic import Field
 
 from layerfair.errors import ConfigurationError
+from layerfair.pooling.spellings import fold_category
 from layerfair.protocol.statistics import (
     Document,
     StatisticsResult,
     normalize_column_name,
     parse_document,
 )
-from layerfair.tables.reading import TableSource, describe_source, read_table
+from layerfair.tables.reading import TableSource, describe_source, get_complete_column, read_columns
+
+if TYPE_CHECKING:
+    from layerfair.tables.columns import Columns
 
 logger = logging.getLogger("layerfair.client")
 
@@ -27,6 +30,8 @@ logger = logging.getLogger("layerfair.client")
 _MAX_EMPTY_PROBABILITY = 1e-6
 _MIN_UNKNOWN_SHARE = 0.25
 _WARNING_EXCESS_SHARE = 0.1
+# Of a value that was stored as float32, and of a difference that should be 0.
+_RELATIVE_ROUNDING_ERROR, _ABSOLUTE_ROUNDING_ERROR = 2.0**-23, 1e-12
 
 
 class Standardization(Document):
@@ -34,16 +39,18 @@ class Standardization(Document):
     scale: Annotated[float, Field(gt=0)]
 
 
-def _fold_category(category: str) -> str:
-    """Ignore the case and the width of letters."""
-    return unicodedata.normalize("NFKC", category).casefold()
+def _choose_scale(mean: float, variance: float) -> float:
+    """Return the standard deviation, but do not amplify what may be only rounding errors."""
+    deviation = math.sqrt(variance)
+    is_negligible = deviation <= max(_RELATIVE_ROUNDING_ERROR * abs(mean), _ABSOLUTE_ROUNDING_ERROR)
+    return max(deviation, 1.0) if is_negligible else deviation
 
 
 def _match_categories(categories: Iterable[str], vocabulary: Sequence[str]) -> dict[str, int]:
-    """Return the index of each category's equal entry, or else of its only one in another case."""
-    counts = Counter(entries := list(map(_fold_category, vocabulary)))
+    """Return the index of each category's equal entry, or else of its only other spelling."""
+    counts = Counter(entries := list(map(fold_category, vocabulary)))
     folded = {entry: index for index, entry in enumerate(entries) if counts[entry] == 1}
-    matches = {c: folded[key] for c in categories if (key := _fold_category(c)) in folded}
+    matches = {c: folded[key] for c in categories if (key := fold_category(c)) in folded}
     return matches | {category: index for index, category in enumerate(vocabulary)}
 
 
@@ -51,7 +58,7 @@ class Preprocessing(Document):
     """The features are the standardized numeric columns, then the one-hot categorical ones.
 
     A missing number is the mean. A missing category, or one outside the vocabulary, is all zeros.
-    A category's case matters only between entries of the vocabulary that differ in nothing else.
+    A category's spelling matters only between entries of the vocabulary that differ only in it.
     """
 
     format_version: Literal[1] = 1
@@ -63,7 +70,9 @@ class Preprocessing(Document):
     @classmethod
     def from_statistics(cls, result: StatisticsResult) -> Self:
         standardizations = {
-            name: Standardization(mean=column.mean, scale=math.sqrt(column.variance) or 1.0)
+            name: Standardization(
+                mean=column.mean, scale=_choose_scale(column.mean, column.variance)
+            )
             for name, column in result.numeric.items()
         }
         vocabularies = {
@@ -110,29 +119,59 @@ class Preprocessing(Document):
 
         Only `optional_columns` may lack a usable value in more rows than the statistics explain.
         """
+        return self.read_features(source, (), (), optional_columns, decimal, encoding)[0]
+
+    def transform_with_labels(
+        self,
+        source: TableSource,
+        label_column: str,
+        *,
+        optional_columns: Collection[str] = (),
+        decimal: str | None = None,
+        encoding: str = "utf-8",
+    ) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
+        """Return the result of `transform`, and the number in `label_column` of the same rows."""
+        features, columns = self.read_features(
+            source, [label_column], (), optional_columns, decimal, encoding
+        )
+        return features, get_complete_column(source, columns, label_column).astype(np.float32)
+
+    def read_features(
+        self,
+        source: TableSource,
+        numeric_columns: Sequence[str],
+        verbatim_columns: Sequence[str],
+        optional_columns: Collection[str],
+        decimal: str | None,
+        encoding: str,
+    ) -> tuple[NDArray[np.float32], "Columns"]:
+        """Return the features, and the further named columns of the same rows."""
         if isinstance(optional_columns, str):
             raise ConfigurationError("optional_columns must be a list of names")
-        names = list(self.standardizations), list(self.vocabularies)
-        table = read_table(source, *names, decimal=decimal, encoding=encoding)
-        features, offset = np.zeros((len(table), self.feature_count), np.float32), 0
+        names = [*self.standardizations, *numeric_columns], [*self.vocabularies], verbatim_columns
+        columns = read_columns(source, *names, decimal=decimal, encoding=encoding)
+        features, offset = np.zeros((len(columns.rows), self.feature_count), np.float32), 0
         known_counts = {}
         for name, standardization in self.standardizations.items():
-            values = (table[name] - standardization.mean) / standardization.scale
-            features[:, offset] = values.fillna(0.0)
-            known_counts[name] = int(values.count())
+            values = (columns.numbers[name] - standardization.mean) / standardization.scale
+            features[:, offset] = np.where(is_missing := np.isnan(values), 0.0, values)
+            known_counts[name] = len(values) - int(is_missing.sum())
             offset += 1
         for name, vocabulary in self.vocabularies.items():
-            index_by_category = _match_categories(table[name].unique(), vocabulary)
-            indexes = table[name].map(index_by_category).to_numpy(np.float64)
-            (rows,) = np.nonzero(~np.isnan(indexes))
-            features[rows, offset + indexes[rows].astype(int)] = 1.0
+            index_by_category = _match_categories(set(columns.categories[name]), vocabulary)
+            indexes = np.array(
+                [index_by_category.get(c, -1) for c in columns.categories[name]], int
+            )
+            (rows,) = np.nonzero(indexes >= 0)
+            features[rows, offset + indexes[rows]] = 1.0
             known_counts[name] = len(rows)
             offset += len(vocabulary)
         optional_names = set(map(normalize_column_name, optional_columns))
         for name, known_count in known_counts.items():
             if normalize_column_name(name) not in optional_names:
-                self._check_column(describe_source(source), name, table[name], known_count)
-        return features
+                cells = columns.categories.get(name, columns.rows)
+                self._check_column(describe_source(source), name, cells, known_count)
+        return features, columns
 
     def _check_column(self, description: str, name: str, cells: Any, known_count: int) -> None:
         """Refuse a column that is evidently lost, and warn of one that may be."""

@@ -1,0 +1,179 @@
+"""No row of a file is dropped, merged, shifted or invented without a refusal."""
+
+import csv
+import io
+
+import numpy as np
+import pandas as pd
+import pytest
+from openpyxl import Workbook
+
+from layerfair.errors import ConfigurationError
+from layerfair.tables import read_table
+from layerfair.tables.reading import read_columns
+
+HEADER = ["id", "amount", "count", "merchant", "remark"]
+MERCHANTS = [
+    "Acme",
+    "TOTAL",
+    "Total Wine",
+    "Bob's, Inc.",
+    'The "Pub"',
+    "a;b|c",
+    "0742",
+    "Caf\u00e9",
+]
+REMARKS = ["", "", "ok", "1 Main St, Apt 2\nTown, ST", "see\r\nabove", "amount"]
+
+
+def draw_records(generator, row_count):
+    """Small counts, signed amounts and missing cells invite false matches of sums."""
+    missing_share = generator.choice([0, 0.02, 0.3])
+    amounts = generator.normal(generator.choice([0, 100]), 30, row_count).round(2).tolist()
+    counts = generator.poisson(generator.choice([0.05, 1, 500]), row_count).tolist()
+
+    def draw_cell(value):
+        return "" if generator.random() < missing_share else value
+
+    texts = [generator.choice(choices, row_count).tolist() for choices in (MERCHANTS, REMARKS)]
+    return [
+        [f"T{index:05d}", *map(draw_cell, cells)]
+        for index, cells in enumerate(zip(amounts, counts, *texts, strict=True))
+    ]
+
+
+def write_rows(directory, rows, style):
+    if style == "xlsx":
+        workbook = Workbook()
+        for row in rows:
+            workbook.active.append([cell if cell != "" else None for cell in row])
+        workbook.save(path := directory / "table.xlsx")
+        return path
+    if style == ";":
+        rows = [[str(c).replace(".", ",") if isinstance(c, float) else c for c in r] for r in rows]
+    csv.writer(text := io.StringIO(), delimiter=style).writerows(rows)
+    (path := directory / "table.csv").write_bytes(text.getvalue().encode())
+    return path
+
+
+def check_records(path, records):
+    columns = read_columns(path, ["amount", "count"], ["merchant"], ["id"])
+    assert columns.texts["id"] == [record[0] for record in records]
+    for index, name in ((1, "amount"), (2, "count")):
+        expected = [np.nan if record[index] == "" else record[index] for record in records]
+        np.testing.assert_array_equal(columns.numbers[name], expected)
+    assert columns.categories["merchant"] == [record[3] for record in records]
+
+
+def create_total(label, records):
+    sums = [round(sum(record[i] or 0 for record in records), 2) for i in (1, 2)]
+    return [label, *sums, "", ""]
+
+
+def draw_table(seed):
+    generator = np.random.default_rng(seed)
+    style = [",", ";", "\t", "|", "xlsx"][seed % 5]
+    row_count = generator.choice([1, 2, 5, 30, 200, 300 if style == "xlsx" else 1500])
+    return generator, style, draw_records(generator, row_count)
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_records_are_read_exactly_among_titles_headers_and_blank_rows(tmp_path, seed):
+    generator, style, records = draw_table(seed)
+    padding = [""] * (4 * (seed % 2))
+    titles = [["Card transactions, March 2024", *padding], ["ID", 4711], []][: seed % 4]
+    rows = list(records)
+    for index in sorted(generator.integers(0, len(rows) + 1, 4), reverse=True):
+        rows[index:index] = [[[]], [[""] * 5], [HEADER], [*titles, HEADER]][generator.integers(4)]
+    check_records(write_rows(tmp_path, [*titles, HEADER, *rows], style), records)
+
+
+@pytest.mark.parametrize("seed", range(300))
+def test_damaged_table_is_refused_or_gives_its_records(tmp_path, seed):
+    generator, style, records = draw_table(seed)
+    records += draw_records(generator, 20)
+    rows, index = [HEADER, *records], generator.integers(10, len(records) - 5)
+    label = str(generator.choice(["", "Total", "Summe", "Report Total", "Total (20 rows)"]))
+    match seed // 5 % 10:
+        case 0:
+            rows.append(create_total(label, records))
+        case 1:
+            rows.insert(1, create_total(label, records))
+        case 2:
+            rows.insert(index + 1, create_total(label, records[:index]))
+        case 3:
+            rows.insert(index + 1, create_total(label, records[index:]))
+        case 4:
+            rows += [
+                create_total(label, records),
+                *[[f"Note {i}", "", "", "", ""] for i in range(4)],
+            ]
+        case 5:
+            note = generator.choice(["Confidential", "Generated on 2024-03-31", "Page 2 of 3"])
+            rows.insert(index, [str(note), "", "", "", ""])
+        case 6:
+            rows.insert(index, rows.pop(0))
+        case 7:
+            rows[index:] = [[row[i] for i in (0, 2, 1, 3, 4)] for row in [HEADER, *rows[index:]]]
+        case 8:
+            rows.append(["", "", "", "", "End of report"])
+        case 9:
+            rows.append(["Rows:", len(records), "", "", ""])
+    try:
+        check_records(write_rows(tmp_path, rows, style), records)
+    except ConfigurationError as error:
+        assert "row" in str(error)  # noqa: PT017
+
+
+def create_lines(delimiter=","):
+    rows = [["id", "amount", "channel"], *([i, f"{i * 37 % 90}.25", "web"] for i in range(1, 40))]
+    return [delimiter.join(map(str, row)) for row in rows]
+
+
+def read_lines(tmp_path, lines, numeric_columns=("amount",)):
+    (path := tmp_path / "table.csv").write_text("\n".join(lines), encoding="utf-8")
+    return read_table(path, numeric_columns, ["channel"])
+
+
+@pytest.mark.parametrize(
+    ("delimiter", "changes", "message"),
+    [
+        ("\t", {5: '5\t1.5\t"web', 8: '8\t2.5\t12"'}, "row 6 has a quoted cell that spans 4 lines"),
+        ("\t", {5: '5\t1.5\t"Bob" Shop'}, "at row 6: .* double each quote"),
+        (",", {0: "id,amount,channel,", 5: "5,1,234.50,web"}, "row 6 has 4 of the header's 3"),
+        (",", {39: "Average,44.4,"}, "row 40 .* looks like a summary"),
+        (",", {39: "Total,99999,web"}, r"row 40 \('Total'\) looks like a summary"),
+        (",", {0: "\n" * 30 + "id,amount,channel"}, "One of the first 30 rows"),
+    ],
+)
+def test_doubtful_row_is_refused_with_its_number(tmp_path, delimiter, changes, message):
+    lines = [changes.get(index, line) for index, line in enumerate(create_lines(delimiter))]
+    with pytest.raises(ConfigurationError, match=message):
+        read_lines(tmp_path, lines)
+
+
+@pytest.mark.parametrize("numeric_columns", [["amount"], []])
+def test_concatenated_files_with_byte_order_marks_are_one_table(tmp_path, numeric_columns):
+    header, *lines = create_lines()
+    marked_header = '\ufeff"id, internal",amount,channel'
+    table = read_lines(tmp_path, [marked_header, *lines, marked_header, *lines], numeric_columns)
+    expected = read_lines(tmp_path, [header, *lines, *lines], numeric_columns)
+    pd.testing.assert_frame_equal(table, expected)
+
+
+def test_title_of_two_lines_does_not_hide_the_header(tmp_path):
+    table = read_lines(tmp_path, ['"Transactions\nMarch";;', *create_lines(";")])
+    pd.testing.assert_frame_equal(table, read_lines(tmp_path, create_lines()))
+
+
+def test_unlabeled_total_of_a_table_without_empty_cells_is_refused(tmp_path):
+    values = [index * 7 % 11 for index in range(30)]
+    with pytest.raises(ConfigurationError, match=r"row 32 .* looks like a summary"):
+        read_table(write_rows(tmp_path, [["n"], *zip(values), [sum(values)]], ","), ["n"])
+
+
+def test_last_record_may_name_the_merchant_total(tmp_path):
+    path = write_rows(
+        tmp_path, [["merchant", "amount"], ["Acme", 5], ["Bob", 9], ["TOTAL", 7]], ","
+    )
+    assert read_table(path, ["amount"])["amount"].tolist() == [5, 9, 7]
