@@ -113,6 +113,7 @@ class WorkerPool:
         # More tasks than workers even out their different speeds.
         self.task_count = 2 * worker_count
         self.has_started = asyncio.Event()
+        self._ready_count = 0
         self._calls: asyncio.Queue[tuple[_Call, asyncio.Future[Any]]] = asyncio.Queue()
         serve = partial(_serve_tasks, config, schema, table, model_name)
         suffix = "" if model_name == DEFAULT_MODEL else f" of model {model_name}"
@@ -123,6 +124,7 @@ class WorkerPool:
                 serve,
                 self._send_calls,
                 STAGE_TIMEOUT_SECONDS,
+                self._fail_unserved_calls,
             )
             for number in range(1, worker_count + 1)
         ]
@@ -140,8 +142,18 @@ class WorkerPool:
     async def _send_calls(self, worker: Channel) -> NoReturn:
         await worker.receive()
         self.has_started.set()
-        while True:
-            await _send_call(worker, *await self._calls.get())
+        self._ready_count += 1
+        try:
+            while True:
+                await _send_call(worker, *await self._calls.get())
+        finally:
+            self._ready_count -= 1
+
+    def _fail_unserved_calls(self) -> None:
+        """If the workers crash at every start, a stage would otherwise wait until its timeout."""
+        while not self._ready_count and not self._calls.empty():
+            if not (outcome := self._calls.get_nowait()[1]).done():
+                outcome.set_exception(UnavailableError("no compute worker runs"))
 
 
 def _call_task(

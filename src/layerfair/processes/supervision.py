@@ -100,7 +100,9 @@ class SupervisedWorker:
     use: ChannelUser
     max_cpu_seconds: float
     """The CPU time that the worker may use without returning to its event loop."""
+    on_failure: Callable[[], None] = lambda: None
     restart_count: int = 0
+    _has_failed_again: bool = False
     _watchdog: Watchdog | None = None
     _last_failure: str = ""
     _failure_reported_until: float = 0.0
@@ -110,8 +112,10 @@ class SupervisedWorker:
         return self._watchdog is not None and self._watchdog.idle_seconds >= _UNRESPONSIVE_SECONDS
 
     def is_restart_overdue(self) -> bool:
-        """Return whether a restart is taking longer than a working fork server needs."""
-        return time.monotonic() - self._missing_since >= _UNRESPONSIVE_SECONDS
+        """Return whether restarts fail, or one takes longer than a working fork server needs."""
+        now = time.monotonic()
+        is_crash_loop = self._has_failed_again and now < self._failure_reported_until
+        return is_crash_loop or now - self._missing_since >= _UNRESPONSIVE_SECONDS
 
     def describe_problem(self) -> str | None:
         if self.is_unresponsive():
@@ -129,6 +133,8 @@ class SupervisedWorker:
                 self._last_failure = "failed to start"
             logger.error("%s %s and will be restarted", self.name, self._last_failure)
             self.restart_count += 1
+            self._has_failed_again = time.monotonic() < self._failure_reported_until
+            self.on_failure()
             self._missing_since = min(self._missing_since, time.monotonic())
             self._watchdog, self._failure_reported_until = None, float("inf")
             await asyncio.sleep(_RESTART_SECONDS)
