@@ -128,11 +128,14 @@ class ArchiveIndex:
                 if tables.create_tables(connection):
                     self._request_rebuild("was written without checksums")
 
-    def get_inode(self) -> int:
-        """Return a value that a rebuild changes, as after an erasure. This never raises."""
-        with suppress(OSError):
-            return self._path.stat().st_ino
-        return 0
+    def get_generation(self) -> tuple[int, int]:
+        """Return a value that a rebuild changes, as after an erasure. This never raises.
+
+        The inode alone would not do, since a second rebuild can reuse it.
+        """
+        with suppress(IndexUnavailableError):
+            return self._get_erasure_count(), self._inode
+        return -1, 0
 
     def get_watermark(self) -> int:
         """Return the last indexed round, counting the numbers that restoring a backup skipped."""

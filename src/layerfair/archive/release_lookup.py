@@ -60,7 +60,7 @@ class ReleaseLookup:
     network: ShardNetwork
     rounds: RoundLookup
     _reporters: dict[ReportKind, dict[int, _CachedReporter]] = field(default_factory=dict)
-    _index_inode: int = 0
+    _index_generation: tuple[int, int] | None = None
     _members: MemberCache = field(default_factory=MemberCache)
     _build_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     """Concurrent requests share a build, which takes time in proportion to the members."""
@@ -73,8 +73,9 @@ class ReleaseLookup:
 
     async def get_reporter(self, kind: ReportKind, number: int) -> Reporter:
         requested_at = time.monotonic()
-        if (inode := self.rounds.index.get_inode()) != self._index_inode:
-            self._reporters, self._index_inode = {}, inode  # They may name an erased member.
+        if (generation := self.rounds.index.get_generation()) != self._index_generation:
+            # They may name an erased member.
+            self._reporters, self._index_generation = {}, generation
         cached = self._reporters.get(kind, {}).get(number) or await self._load_reporter(
             kind, number
         )

@@ -9,6 +9,7 @@ from dataclasses import replace
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import AggregatorState
+from layerfair.aggregation.member_state import select_members
 from layerfair.backup.manifest import build_snapshot
 from layerfair.backup.renumbering import Renumbering, renumber_rounds, shift_state
 from layerfair.config import RoundSettings
@@ -20,17 +21,11 @@ from layerfair.tensors import ModelSchema
 
 
 def select_history(checkpoint: Checkpoint, member_ids: Set[str]) -> Checkpoint:
-    """Keep the stored updates and losses of `member_ids`, but no momentum or earlier version."""
-    state, initial = checkpoint.state, AggregatorState.create(checkpoint.state.version)
-    updates = {key: item for key, item in state.history.updates.items() if key in member_ids}
-    selected = replace(
-        state.drop_direction(),
-        guard=initial.guard,
-        lineage=initial.lineage,
-        history=replace(initial.history, updates=updates),
-        losses={key: loss for key, loss in state.losses.items() if key in member_ids},
-    )
-    return Checkpoint(selected, {key: checkpoint.history[key] for key in updates})
+    """Keep the state of `member_ids`, but no momentum or earlier version."""
+    state = select_members(checkpoint.state.drop_direction(), member_ids)
+    initial = AggregatorState.create(state.version)
+    selected = replace(state, guard=initial.guard, lineage=initial.lineage)
+    return Checkpoint(selected, {key: checkpoint.history[key] for key in state.history.updates})
 
 
 def build_first_version(

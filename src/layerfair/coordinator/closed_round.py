@@ -11,6 +11,7 @@ from layerfair.aggregation import (
     UpdateSummary,
     plan_round,
 )
+from layerfair.aggregation.member_state import select_members
 from layerfair.aggregation.settings import Strategy
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot
@@ -67,7 +68,7 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
         summaries = summarize_evaluations(snapshot, previous.version)
         record = replace(record, evaluations=record.evaluations | summaries)
     updates = list_records(snapshot, admissions.key, Update)
-    checkpoint = await term.load_checkpoint(previous)
+    checkpoint = _drop_unlisted_members(await term.load_checkpoint(previous), snapshot)
     # Training continues without lost rows. Removing their members keeps the round replayable.
     lost_member_ids = _list_members_with_lost_rows(term, updates, checkpoint)
     removal_reasons = dict.fromkeys(lost_member_ids, _LOSS_REASON)
@@ -103,6 +104,14 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
     if (stand_in := find_newest_row(snapshot)) and _is_lost(term, stand_in.reference):
         stand_in = None
     return ClosedRound(record, updates, checkpoint, removal_reasons, *revisions, stand_in=stand_in)
+
+
+def _drop_unlisted_members(checkpoint: Checkpoint, snapshot: Snapshot) -> Checkpoint:
+    """Drop what 0.5.0 kept of erased and ineligible members. The round must not name them."""
+    listed_ids = {keys.parse_last_part(entry.key) for entry in snapshot.list(keys.MEMBERS)}
+    return replace(
+        checkpoint, state=select_members(checkpoint.state, {*listed_ids, *checkpoint.history})
+    )
 
 
 def _apply_revocations(

@@ -16,6 +16,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.pseudonyms import replace_member_ids, replace_quoted_ids
 from layerfair.rounds.records import RoundRecord, StoredEvaluation, Update, list_evaluations
 from layerfair.rounds.releases.records import CandidateResults, ReleaseResults
+from layerfair.rounds.tie_order import fix_candidate_order, fix_release_order, fix_round_order
 
 INITIAL_EVALUATIONS = keys.build_prefix(keys.EVALUATIONS, 0)
 # By key prefix: the type of a record, and the field name that describes its content.
@@ -55,8 +56,36 @@ def _rewrite_record(
     if not any(spelling in content for spelling in spellings):
         return None
     record = decode_json(record_type, content)
-    rewritten = replace_member_ids(record, pseudonyms, field_name)
+    rewritten = replace_member_ids(_fix_tie_order(record, pseudonyms), pseudonyms, field_name)
     return None if rewritten == record else rewritten
+
+
+def _fix_tie_order(record: Any, pseudonyms: Mapping[str, str]) -> Any:
+    match record:
+        case ArchivedRound(committed=committed):
+            member_ids = (entry.member_id for entry in committed.evaluations)
+            fixed = fix_round_order(committed.record, member_ids, pseudonyms)
+            return replace(record, committed=replace(committed, record=fixed))
+        case ArchivedRelease():
+            return replace(record, results=fix_release_order(record.results, pseudonyms))
+        case ReleaseResults():
+            return fix_release_order(record, pseudonyms)
+        case CandidateResults():
+            return fix_candidate_order(record, pseudonyms)
+    return record
+
+
+def _iterate_round_rewrites(
+    snapshot: Snapshot, pseudonyms: Mapping[str, str]
+) -> Iterator[tuple[Entry, RoundRecord]]:
+    """A round's order also covers its evaluations, which `snapshot` must have unchanged."""
+    for entry in snapshot.list(keys.ROUNDS):
+        record = decode_json(RoundRecord, entry.value)
+        evaluations = snapshot.list(keys.build_prefix(keys.EVALUATIONS, record.number))
+        member_ids = (keys.parse_last_part(evaluation.key) for evaluation in evaluations)
+        fixed = fix_round_order(record, member_ids, pseudonyms)
+        if (rewritten := replace_member_ids(fixed, pseudonyms)) != record:
+            yield entry, rewritten
 
 
 def _iterate_rewrites(
@@ -79,7 +108,12 @@ def plan_rewrite(
 ) -> list[Transaction]:
     """Return a transaction for each record under `prefix` that names one of the members."""
     transactions = []
-    for entry, record in _iterate_rewrites(snapshot, prefix, pseudonyms):
+    rewrites: Iterator[tuple[Entry, Any]] = (
+        _iterate_round_rewrites(snapshot, pseudonyms)
+        if prefix == keys.ROUNDS
+        else _iterate_rewrites(snapshot, prefix, pseudonyms)
+    )
+    for entry, record in rewrites:
         key = entry.key
         if prefix == keys.UPDATES:
             key = keys.build_key(keys.UPDATES, record.member_id, record.update_id)

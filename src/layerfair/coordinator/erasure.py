@@ -11,6 +11,7 @@ from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import encode_json
 from layerfair._support.task_failures import NextWork
+from layerfair.aggregation.member_state import has_member
 from layerfair.coordinator import erased_records as records
 from layerfair.coordinator.fenced_term import Term, read_checkpoint
 from layerfair.metadata import Range, Snapshot, Transaction
@@ -24,10 +25,10 @@ from layerfair.rounds.models import (
     scope_transaction,
     select_model,
 )
-from layerfair.rounds.pseudonyms import replace_member_ids
 from layerfair.rounds.records import (
     Archive,
     ArchiveSegment,
+    Checkpoint,
     Published,
     find_record,
     get_record,
@@ -36,7 +37,7 @@ from layerfair.rounds.records import (
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.layout import create_reference
-from layerfair.storage.reader import read_object
+from layerfair.storage.reader import ObjectLostError, read_object
 from layerfair.storage.writer import create_memory_source, write_object
 
 # Finding a member in the recent rounds reads all of them, which can be tens of megabytes.
@@ -100,18 +101,30 @@ class Eraser:
         await confirm_snapshot(self.term.network, snapshot)
         return select_model(snapshot, name)
 
+    async def _read_latest_checkpoint(self, name: str) -> Checkpoint:
+        async def read_published() -> Published:
+            snapshot = await self._read_model(name, keys.PUBLISHED)
+            return get_record(snapshot, keys.PUBLISHED, Published)
+
+        published = await read_published()
+        while True:
+            try:
+                return await read_checkpoint(self.term.network, published)
+            except ObjectLostError:  # A publication releases the previous checkpoint.
+                previous, published = published, await read_published()
+                if published.checkpoint == previous.checkpoint:
+                    raise
+
     async def _find_active_members(
         self, name: str, erasures: Mapping[str, Erasure]
     ) -> tuple[set[str], set[str]]:
         """Return the members in the model's history, and those in its other training state."""
-        ranges = map(keys.build_range, records.ROUND_RECORD_TYPES)
-        snapshot = await self._read_model(name, keys.PUBLISHED, *ranges)
-        published = get_record(snapshot, keys.PUBLISHED, Published)
-        checkpoint = await read_checkpoint(self.term.network, published)
+        checkpoint = await self._read_latest_checkpoint(name)
+        snapshot = await self._read_model(name, *map(keys.build_range, records.ROUND_RECORD_TYPES))
 
         def is_named(member_id: str) -> bool:
             pseudonyms = {member_id: erasures[member_id].pseudonym}
-            return replace_member_ids(checkpoint, pseudonyms) != checkpoint or any(
+            return has_member(checkpoint.state, member_id) or any(
                 not key.startswith(records.INITIAL_EVALUATIONS)
                 for prefix in records.ROUND_RECORD_TYPES
                 for key in records.iterate_naming_keys(snapshot, prefix, pseudonyms)
@@ -135,7 +148,8 @@ class Eraser:
             has_changes |= await self._rewrite_archive(name, archive_key, pseudonyms)
         prefixes = [*records.OTHER_RECORD_TYPES, *(() if is_active else records.ROUND_RECORD_TYPES)]
         for prefix in prefixes:
-            snapshot = await self._read_model(name, keys.build_range(prefix))
+            read_prefixes = (prefix, keys.EVALUATIONS) if prefix == keys.ROUNDS else (prefix,)
+            snapshot = await self._read_model(name, *map(keys.build_range, read_prefixes))
             rewrites = await asyncio.to_thread(records.plan_rewrite, snapshot, prefix, pseudonyms)
             await self._commit_each(scope_transaction(name, rewrite) for rewrite in rewrites)
             has_changes |= bool(rewrites)

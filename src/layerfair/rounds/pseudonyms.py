@@ -7,12 +7,15 @@ from collections.abc import Mapping
 from dataclasses import is_dataclass, replace
 from typing import Any, TypeVar, cast
 
+from layerfair.rounds.receipts import SUPERSEDED_PREFIX
+
 T = TypeVar("T")
 # Every other dict with text keys is keyed by member.
 _OTHER_MAPPING_FIELDS = {
     "buffers",
     "metrics",
     "policy_settings",
+    "ranking_scores",
     "round_settings",
     "stand_in_coverage",
     "timings",
@@ -26,6 +29,15 @@ def replace_quoted_ids(text: str, pseudonyms: Mapping[str, str]) -> str:
     return text
 
 
+def _replace_in_reason(reason: str, pseudonyms: Mapping[str, str]) -> str:
+    """A reason names a member as `member 'ID'`. It can also quote a model or an update's ID."""
+    if reason.startswith(SUPERSEDED_PREFIX):
+        return reason
+    for member_id, pseudonym in pseudonyms.items():
+        reason = reason.replace(f"member {member_id!r}", f"member {pseudonym!r}")
+    return reason
+
+
 def replace_member_ids(value: T, pseudonyms: Mapping[str, str], field_name: str = "") -> T:
     """Return `value` with each ID replaced by its pseudonym. `field_name` is that of `value`."""
 
@@ -33,7 +45,7 @@ def replace_member_ids(value: T, pseudonyms: Mapping[str, str], field_name: str 
         if isinstance(item, str):
             if name.endswith(("member_id", "member_ids")):
                 return pseudonyms.get(item, item)
-            return replace_quoted_ids(item, pseudonyms) if name in _REASON_FIELDS else item
+            return _replace_in_reason(item, pseudonyms) if name in _REASON_FIELDS else item
         if type(item) in (tuple, list, frozenset):
             return type(item)(convert(element, name) for element in item)
         if isinstance(item, dict) and name not in _OTHER_MAPPING_FIELDS:

@@ -7,6 +7,7 @@ from layerfair.protocol.receipts import Receipt
 from layerfair.rounds.records import Update
 
 REJECTED_ROUND_REASON = "an administrator rejected the round"
+SUPERSEDED_PREFIX = "superseded by update "
 
 
 @dataclass(frozen=True)
@@ -22,7 +23,7 @@ def derive_outcome(
     """Return the update's outcome. `rejections` are those of its round, if that is published."""
     reason = rejections.get(update.member_id)
     if update.superseded_by is not None:
-        reason = f"superseded by update {update.superseded_by!r} in the same round"
+        reason = f"{SUPERSEDED_PREFIX}{update.superseded_by!r} in the same round"
     if update.is_revoked:  # Known at once, so that a member that is added again sends another.
         reason = f"member {update.member_id!r} was removed"
     if reason is not None:

@@ -308,6 +308,8 @@ class Commitment:
     """The `last_known` scores of revoked members, for when one is enrolled again."""
     refusal_codes: Annotated[dict[str, str], _OMITTED_IF_EMPTY] = field(default_factory=dict)
     """For each member without an update or an evaluation whose latest upload was refused."""
+    ordered_member_ids: Annotated[tuple[str, ...], _OMITTED_IF_EMPTY] = ()
+    """The order that the IDs had before an erasure, which decides ties in the row counts."""
 
     def select_last_known(self, member_ids: Container[str]) -> dict[str, LastKnownScores | None]:
         """Return `last_known`, with the scores of the revoked members among `member_ids`."""

@@ -78,6 +78,7 @@ def _select_revision(
         commitment.has_merged_scores,
         primary_metric=record.primary_metric,
         members=members,
+        ordered_member_ids=commitment.ordered_member_ids,
     )
     published_metric = choose_published_metric(table, record.primary_metric)
     published_table = publish_scores(table, published_metric, members)

@@ -328,8 +328,9 @@ class _EarlierFormatTable(ScoreTable):
         return [] if self._create_headline_getter()(row) is None else [row._replace(metrics=None)]
 
 
-def _sort_by_size(rows: Mapping[str, _Row]) -> dict[str, _Row]:
-    member_ids = sorted(sorted(rows), key=lambda key: -(rows[key].sample_count or 0))
+def _sort_by_size(rows: Mapping[str, _Row], ordered_member_ids: Sequence[str]) -> dict[str, _Row]:
+    ordered = dict.fromkeys([*filter(rows.__contains__, ordered_member_ids), *sorted(rows)])
+    member_ids = sorted(ordered, key=lambda key: -(rows[key].sample_count or 0))
     return {key: rows[key] for key in member_ids}
 
 
@@ -340,6 +341,7 @@ def build_score_table(
     *,
     primary_metric: str | None,
     members: MemberCache | None = None,
+    ordered_member_ids: Sequence[str] = (),
 ) -> ScoreTable:
     """Merge `evaluations` and `last_known`. The table is empty if no evaluation has scores.
 
@@ -358,7 +360,8 @@ def build_score_table(
         if entry.sample_count:
             key = entry.member_id
             rows[key] = get_result(key, complete_evaluation, rows.get(key), entry)
-    rows, current = _sort_by_size(rows), _sort_by_size(current)
+    rows = _sort_by_size(rows, ordered_member_ids)
+    current = _sort_by_size(current, ordered_member_ids)
     if primary_metric is None:
         measured = {key: entry for key, entry in current.items() if entry.accuracy is not None}
         latest: dict[str, MemberScores] = {**rows, **measured}

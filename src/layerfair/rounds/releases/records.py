@@ -138,6 +138,8 @@ class CandidateResults:
     """The entries that replace those of `last_known` in the scores of the candidate's release."""
     primary_metric: str | None = None
     """The name of the primary metric when the report was made. None before format version 5."""
+    ordered_member_ids: Annotated[tuple[str, ...], Field(exclude_if=not_)] = ()
+    """As in a round's `Commitment`."""
 
 
 @dataclass(frozen=True)
@@ -153,6 +155,8 @@ class ReleaseResults:
     """The version that the administrator released or restored. The report gains its evaluations."""
     primary_metric: str | None = None
     """The name of the primary metric when the report was made. None before format version 5."""
+    ordered_member_ids: Annotated[tuple[str, ...], Field(exclude_if=not_)] = ()
+    """As in a round's `Commitment`."""
 
     def add_evaluations(
         self, evaluations: Iterable[StoredEvaluation], last_known: LastKnown

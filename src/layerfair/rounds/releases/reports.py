@@ -63,12 +63,12 @@ class _Scores:
         digest: str,
         evaluations: Iterable[StoredEvaluation | None],
         last_known: LastKnown | None,
-        primary_metric: str | None,
+        results: CandidateResults | ReleaseResults,
         candidate: "_Scores | None" = None,
         cache: MemberCache | None = None,
     ) -> None:
         """The headline has the metric of `candidate`, with which these weights are compared."""
-        self._digest, self._primary_metric = digest, primary_metric
+        self._digest, self._primary_metric = digest, (primary_metric := results.primary_metric)
         self._last_known = {key: scores for key, scores in (last_known or {}).items() if scores}
         entries = [entry for entry in evaluations if entry]
         cache = cache or MemberCache()
@@ -83,6 +83,7 @@ class _Scores:
             last_known is not None,
             primary_metric=primary_metric,
             members=cache,
+            ordered_member_ids=results.ordered_member_ids,
         )
         published_metric = choose_published_metric(table, primary_metric)
         if primary_metric and candidate and candidate._metrics:
@@ -134,7 +135,7 @@ class ReleaseReporter:
             release.model.digest,
             results.evaluations,
             results.last_known,
-            results.primary_metric,
+            results,
             cache=cache,
         )
 
@@ -168,14 +169,14 @@ class CandidateReporter:
             candidate.model.digest,
             (pair.candidate for pair in pairs),
             results.last_known,
-            results.primary_metric,
+            results,
         )
         release_digest = candidate.release.model.digest if candidate.release else ""
         self._release_scores = _Scores(
             release_digest,
             (pair.release for pair in pairs),
             None if results.last_known is None else results.last_known | results.release_last_known,
-            results.primary_metric,
+            results,
             self._scores,
         )
 

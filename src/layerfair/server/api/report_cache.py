@@ -48,7 +48,7 @@ class _CachedReport:
 class ReportCache:
     """Holds the most recently built reports. A report changes only with its evaluation count."""
 
-    _reports: dict[tuple[int, int | None, int], _CachedReport] = field(default_factory=dict)
+    _reports: dict[tuple[int, int | None, object], _CachedReport] = field(default_factory=dict)
     _members: MemberCache = field(default_factory=MemberCache)
     _lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     _next_build_at: float = 0.0
@@ -73,7 +73,7 @@ class ReportCache:
     ) -> _CachedReport:
         """Return a report that has at least the evaluations that preceded this call."""
         count = await context.lookup.count_evaluations(number)
-        key = number, revision, context.lookup.index.get_inode()  # An erasure changes reports.
+        key = number, revision, context.lookup.index.get_generation()  # Erasures change reports.
         min_count = math.inf if count is None else count
 
         def find_report() -> _CachedReport | None:
