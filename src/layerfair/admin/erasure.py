@@ -19,7 +19,8 @@ def erase_member(session: AdminSession, member_id: str) -> dict[str, Any]:
     """Revoke the member and start its erasure, unless that has started. Return the erasure."""
     member_id, members = validate_member_id(member_id), fetch_member_list(session)
     erasure = next((e for e in fetch_erasures(session) if e["member_id"] == member_id), None)
-    if erasure is None:
+    # A restore by 0.5.0 could enroll an ID beside its unfinished erasure.
+    if erasure is None or member_id in members:
         if member_id in members and members[member_id]["revoked_at"] is None:
             access.revoke_member(session, members[member_id])
         try:  # Only the servers know whether an unlisted ID was ever invited.

@@ -7,10 +7,11 @@ from dataclasses import replace
 
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.admin.restored_models import repeat_model_changes
+from layerfair.admin.restored_models import apply_transaction, repeat_model_changes
 from layerfair.admin_actions.audit import Change, Origin, add_audit_entry
+from layerfair.admin_actions.enrollment import list_eligible_models, remove_from_rounds
 from layerfair.admin_actions.erasure import plan_erasure
-from layerfair.backup.access_list import AccessList, get_access_list
+from layerfair.backup.access_list import AccessList
 from layerfair.backup.manifest import (
     OBJECTS_NAME,
     Backup,
@@ -30,15 +31,13 @@ from layerfair.rounds import keys
 from layerfair.rounds.models import SHARED_PREFIXES, list_model_names, scope_key
 from layerfair.rounds.records import (
     Checkpoint,
+    Identity,
     Member,
     Published,
-    Update,
-    find_record,
     get_record,
     list_records,
 )
 from layerfair.rounds.releases.records import get_releases
-from layerfair.rounds.stand_ins import list_member_keys
 from layerfair.rounds.statistics import list_contribution_keys
 from layerfair.storage.layout import ObjectReference
 
@@ -52,33 +51,35 @@ _REPLACED_PREFIXES = (
 
 
 def _apply_access_list(
-    snapshot: Snapshot, values: dict[str, bytes], access_list: AccessList
+    snapshot: Snapshot, model_name: str, values: dict[str, bytes], access_list: AccessList
 ) -> dict[str, bytes]:
-    """Return the renumbered `values` of `snapshot` with `access_list` in force.
+    """Return the renumbered `values` of one model in `snapshot`, with `access_list` in force.
 
     Members that were revoked after the backup lose their pending updates, history, reference and
     contributions to statistics, also if they were enrolled again.
     """
     enrollments = {(m.member_id, m.enrolled_at) for m in access_list.members if not m.revoked_at}
-    revoked_ids = {
+    members = list_records(snapshot, keys.MEMBERS, Member)
+    revoked_ids = [
         member.member_id
-        for member in get_access_list(snapshot).members
-        if not member.revoked_at and (member.member_id, member.enrolled_at) not in enrollments
-    }
-    deleted_keys = {key for member_id in revoked_ids for key in list_member_keys(member_id)}
-    deleted_keys.update(*(list_contribution_keys(snapshot, member_id) for member_id in revoked_ids))
-    values = {
-        key: value
-        for key, value in values.items()
-        if not key.startswith(_REPLACED_PREFIXES) and key not in deleted_keys
-    }
-    for key, value in values.items():
-        if key.startswith(keys.ADMISSIONS) and keys.parse_last_part(key) in revoked_ids:
-            values[key] = encode_json(replace(decode_json(Update, value), is_revoked=True))
+        for member in members
+        if not member.revoked_at
+        and (member.member_id, member.enrolled_at) not in enrollments
+        and model_name in list_eligible_models(snapshot, member.member_id)
+    ]
+    deletes = [key for item in revoked_ids for key in list_contribution_keys(snapshot, item)]
+    changes = Transaction(deletes=deletes, delete_prefixes=_REPLACED_PREFIXES)
     if revoked_ids:
-        revoked_ids.update(find_record(snapshot, keys.REVOCATIONS, list[str]) or ())
-        values[keys.REVOCATIONS] = encode_json(sorted(revoked_ids))
-    return values | access_list.encode_records()
+        changes = changes.merge(remove_from_rounds(build_snapshot(values), revoked_ids))
+    # A later erasure finds the member's earlier credentials by the values of their records.
+    retired = {e.key: e.value for e in snapshot.list(keys.RETIRED_HASHES) if e.value}
+    rotated_hashes = access_list.retired_hashes - access_list.erased_hashes
+    for member in members:
+        is_rotated = (member.member_id, member.enrolled_at) in enrollments
+        if is_rotated and member.credential_hash in rotated_hashes:
+            key = keys.build_key(keys.RETIRED_HASHES, member.credential_hash)
+            retired[key] = encode_json(Identity(member.member_id))
+    return apply_transaction(values, changes) | access_list.encode_records() | retired
 
 
 def _repeat_erasures(values: dict[str, bytes], access_list: AccessList) -> dict[str, bytes]:
@@ -86,9 +87,8 @@ def _repeat_erasures(values: dict[str, bytes], access_list: AccessList) -> dict[
     listed_ids = {member.member_id for member in access_list.members}
     for member in list_records(build_snapshot(values), keys.MEMBERS, Member):
         if member.credential_hash in access_list.erased_hashes:
-            transaction = plan_erasure(build_snapshot(values), member.member_id).transaction
-            kept = {key: value for key, value in values.items() if key not in transaction.deletes}
-            values = {**kept, **transaction.puts}
+            change = plan_erasure(build_snapshot(values), member.member_id)
+            values = apply_transaction(values, change.transaction)
         elif member.member_id not in listed_ids and member.revoked_at is None:
             revoked = encode_json(replace(member, revoked_at=time.time()))
             values = values | {keys.build_key(keys.MEMBERS, member.member_id): revoked}
@@ -120,7 +120,7 @@ def _renumber_models(backup: Backup, first_version: int, access_list: AccessList
         values = {entry.key: entry.value for entry in snapshot.list("")}
         if name in active_names:
             renumbering = _renumber_backup(backup, snapshot, first_version)
-            values = _apply_access_list(snapshot, renumbering.values, access_list)
+            values = _apply_access_list(snapshot, name, renumbering.values, access_list)
             result.new_objects.update(renumbering.new_objects)
         result.values.update(
             (scope_key(name, key), value)
@@ -160,10 +160,14 @@ def write_renumbered_backup(
         if not (directory / name).exists():
             link_file(backup.directory / name, directory / name)
         digests[name] = backup.digests[name]
+    # The revisions order the evaluations of a retired model, whose rounds are not renumbered.
+    revisions = {key: revision for key, _, revision in manifest.entries}
     renumbered = replace(
         manifest,
         published_version=first_version,
         objects=(*manifest.objects, *renumbering.new_objects),
-        entries=tuple((key, value.decode(), 0) for key, value in values.items()),
+        entries=tuple(
+            (key, value.decode(), revisions.get(key, 0)) for key, value in values.items()
+        ),
     )
     complete_backup(directory, encode_json(renumbered), digests)

@@ -53,6 +53,7 @@ from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.metadata import Snapshot
 from layerfair.protocol.kit import is_same_certificate, load_kit, write_kit
 from layerfair.rounds import keys
+from layerfair.rounds.erasures import list_unfinished_erasures
 from layerfair.rounds.models import find_highest_version
 from layerfair.rounds.records import Published, get_record
 from layerfair.rounds.releases.transitions import SKIPPED_VERSION_COUNT
@@ -194,8 +195,9 @@ def _write_initial_state(
     seal_results: Collection[SealResult],
 ) -> RestoredAccess:
     """Write the kits and the renumbered backup. A second call replaces the first one's result."""
-    backup_list = get_access_list(backup.manifest.build_snapshot())
-    access = choose_access(load_kit(source.admin_kit), backup_list, seal_results)
+    backup_list = get_access_list(snapshot := backup.manifest.build_snapshot())
+    erasing_ids = list_unfinished_erasures(snapshot).keys()
+    access = choose_access(load_kit(source.admin_kit), backup_list, seal_results, erasing_ids)
     if staged.credentials_directory.exists():
         shutil.rmtree(staged.credentials_directory)
     _write_kits(staged, source, backup, access)

@@ -4,7 +4,7 @@ Only the final list of the deployment that served last is certain. Without it, a
 closed: it replaces the named credentials, and suspends the members.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Set
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import decode_json
@@ -28,6 +28,10 @@ class RestoredAccess:
     """By name: that credential, and those that are replaced."""
     removed_holders: tuple[str, ...]
     """Those who have access according to the latest list, but whose revocation is recorded."""
+    unlisted_member_ids: tuple[str, ...]
+    """The backup's members that the latest list lacks, although no erasure of them is known."""
+    omitted_member_ids: tuple[str, ...]
+    """The new members whose ID has an unfinished erasure in the backup."""
 
 
 def read_saved_list(kit: Kit) -> AccessList:
@@ -51,18 +55,32 @@ def _choose_kit_credential_name(access_list: AccessList, kit: Kit, is_final: boo
     return f"restore-{hash_credential(generate_credential())[:8]}"
 
 
-def _merge_models(lists: Collection[AccessList]) -> tuple[ModelAccess, ...]:
+def _merge_models(
+    backup_list: AccessList, lists: Collection[AccessList]
+) -> tuple[ModelAccess, ...]:
     """Take each model from the latest list that has it. Any list's retirement is final."""
-    models = [model for item in sorted(lists, key=lambda item: item.order) for model in item.models]
+    added_times = {model.name: model.added_at for model in backup_list.models}
+    models = [
+        model
+        for item in sorted(lists, key=lambda item: item.order)
+        for model in item.models
+        if model.added_at in (None, added_times.get(model.name, model.added_at))
+    ]
     retired_names = {model.name for model in models if model.is_retired}
     latest = {model.name: model for model in models}
     return tuple(replace(item, is_retired=name in retired_names) for name, item in latest.items())
 
 
 def choose_access(
-    kit: Kit, backup_list: AccessList, seal_results: Collection[SealResult]
+    kit: Kit,
+    backup_list: AccessList,
+    seal_results: Collection[SealResult],
+    erasing_ids: Set[str] = frozenset(),
 ) -> RestoredAccess:
-    """Take the latest list of the backup, the kit and the sealed servers, less all revocations."""
+    """Take the latest list of the backup, the kit and the sealed servers, less all revocations.
+
+    `erasing_ids` are those of the backup's unfinished erasures, which would erase a new member too.
+    """
     record = read_record(kit)
     sealed_lists = [result.access_list for result in seal_results if result.access_list]
     lists = [*sealed_lists, backup_list, read_saved_list(kit)]
@@ -76,7 +94,7 @@ def choose_access(
         format_version=1,
         credentials=latest.credentials or backup_list.credentials,
         erased_hashes=frozenset().union(*(access_list.erased_hashes for access_list in lists)),
-        models=_merge_models(lists),
+        models=_merge_models(backup_list, lists),
     )
     remaining = latest.revoke_hashes(
         record.revoked_hashes.union(
@@ -85,6 +103,13 @@ def choose_access(
         )
     )
     removed_holders = tuple(sorted(latest.list_holders() - remaining.list_holders()))
+    listed_ids = {member.member_id for member in latest.members}
+    unlisted_ids = [
+        member.member_id
+        for member in backup_list.members
+        if member.member_id not in listed_ids and member.credential_hash not in latest.erased_hashes
+    ]
+    remaining = remaining.omit_members(omitted_ids := listed_ids & erasing_ids)
     credentials = {credential.name: credential for credential in remaining.credentials}
     kit_name = _choose_kit_credential_name(remaining, kit, is_final)
     if is_final:
@@ -95,4 +120,12 @@ def choose_access(
         role = credentials[name].role if name in credentials else "administrator"
         credentials[name] = NamedCredential(name, role, hash_credential(secret))
     access_list = replace(remaining, credentials=tuple(credentials.values()))
-    return RestoredAccess(access_list, is_final, kit_name, secrets, removed_holders)
+    return RestoredAccess(
+        access_list,
+        is_final,
+        kit_name,
+        secrets,
+        removed_holders,
+        tuple(unlisted_ids),
+        tuple(sorted(omitted_ids)),
+    )

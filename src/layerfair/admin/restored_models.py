@@ -2,17 +2,17 @@
 
 from collections.abc import Iterable
 
-from layerfair.admin_actions.audit import Change
 from layerfair.admin_actions.models import plan_member_change, plan_retirement
 from layerfair.backup.access_list import ModelAccess
 from layerfair.backup.manifest import build_snapshot
+from layerfair.metadata import Transaction
 from layerfair.rounds.models import get_model_record, list_model_names
 
 
-def _apply_change(values: dict[str, bytes], change: Change) -> dict[str, bytes]:
-    deleted_keys, prefixes = set(change.transaction.deletes), (*change.transaction.delete_prefixes,)
+def apply_transaction(values: dict[str, bytes], transaction: Transaction) -> dict[str, bytes]:
+    deleted_keys, prefixes = set(transaction.deletes), (*transaction.delete_prefixes,)
     kept = {k: v for k, v in values.items() if k not in deleted_keys and not k.startswith(prefixes)}
-    return {**kept, **change.transaction.puts}
+    return {**kept, **transaction.puts}
 
 
 def repeat_model_changes(
@@ -26,8 +26,10 @@ def repeat_model_changes(
     for model in (model for model in models if model.name in active_names):
         record = get_model_record(snapshot := build_snapshot(values), model.name)
         if record.member_ids != model.member_ids:
-            values = _apply_change(values, plan_member_change(snapshot, record, model.member_ids))
+            values = apply_transaction(
+                values, plan_member_change(snapshot, record, model.member_ids).transaction
+            )
         if model.is_retired:
             record = get_model_record(snapshot := build_snapshot(values), model.name)
-            values = _apply_change(values, plan_retirement(snapshot, record))
+            values = apply_transaction(values, plan_retirement(snapshot, record).transaction)
     return values

@@ -11,12 +11,13 @@ from layerfair.admin_actions.credentials import RETIRED_RANGE, check_hashes_unus
 from layerfair.errors import ConfigurationError, RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.kit import MAX_MEMBER_COUNT, check_distinct_ids
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import encode_retired_hashes
 from layerfair.rounds.erasures import ERASURE_RANGE, check_not_being_erased
 from layerfair.rounds.invitations import get_invitation_key
 from layerfair.rounds.members import list_member_records
-from layerfair.rounds.models import list_model_names, scope_transaction, select_model
+from layerfair.rounds.models import list_model_records, scope_transaction, select_model
 from layerfair.rounds.records import (
     Identity,
     Member,
@@ -128,11 +129,14 @@ def revoke_member(member_id: str) -> Action:
     The next publication drops the member's history, and its pending updates are rejected, also if
     the ID is enrolled again. Admissions compare the credential, and publications `REVOCATIONS`.
     """
+    invitation_key = get_invitation_key(member_id)
 
     def plan_change(snapshot: Snapshot) -> Change | None:
         member = _get_member(snapshot, member_id)
         if member.revoked_at is not None:
-            return None
+            # Its invitation may hold a credential that awaits approval.
+            withdrawal = Change(Transaction(deletes=[invitation_key]), {"member_ids": [member_id]})
+            return withdrawal if snapshot.get(invitation_key) else None
         revoked = replace(member, revoked_at=time.time())
         transaction = Transaction(
             puts={
@@ -141,16 +145,26 @@ def revoke_member(member_id: str) -> Action:
             },
             deletes=[
                 keys.build_key(keys.CREDENTIALS, member.credential_hash),
+                invitation_key,
                 *list_contribution_keys(snapshot, member_id),
             ],
         )
-        for name in list_model_names(snapshot, includes_retired=False):
+        for name in list_eligible_models(snapshot, member_id):
             removal = remove_from_rounds(select_model(snapshot, name), [member_id])
             transaction = transaction.merge(scope_transaction(name, removal))
         return Change(transaction, {"member_ids": [member_id]})
 
-    ranges = (*_RANGES, REQUEST_RANGE)
+    ranges = (*_RANGES, REQUEST_RANGE, invitation_key)
     return Action("member.revoke", member_id, ranges, plan_change, model_ranges=REMOVAL_RANGES)
+
+
+def list_eligible_models(snapshot: Snapshot, member_id: str) -> list[str]:
+    """Return the active models that the member may train. Others' reports must not name it."""
+    return [DEFAULT_MODEL] + [
+        record.name
+        for record in list_model_records(snapshot)
+        if record.is_active and (record.member_ids is None or member_id in record.member_ids)
+    ]
 
 
 def remove_from_rounds(snapshot: Snapshot, member_ids: Sequence[str]) -> Transaction:

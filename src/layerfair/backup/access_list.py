@@ -1,6 +1,7 @@
 """Who has access to a deployment at one moment."""
 
 import time
+from collections.abc import Set
 from dataclasses import dataclass, replace
 from typing import Literal
 
@@ -39,11 +40,16 @@ class ModelAccess:
     name: str
     is_retired: bool
     member_ids: tuple[str, ...] | None
+    added_at: float | None = None
+    """A restore can free a name for another model. None in the lists of 0.5.0."""
 
 
 def list_model_access(snapshot: Snapshot) -> tuple[ModelAccess, ...]:
     records = list_model_records(snapshot)
-    return tuple(ModelAccess(item.name, not item.is_active, item.member_ids) for item in records)
+    return tuple(
+        ModelAccess(item.name, not item.is_active, item.member_ids, item.added_at)
+        for item in records
+    )
 
 
 @dataclass(frozen=True)
@@ -85,6 +91,21 @@ class AccessList:
         credentials = tuple(item for item in self.credentials if item.credential_hash not in hashes)
         hashes |= self.retired_hashes
         return replace(self, members=members, credentials=credentials, retired_hashes=hashes)
+
+    def omit_members(self, member_ids: Set[str]) -> "AccessList":
+        """Delete the members from this list and from every model, and retire their credentials."""
+
+        def omit_from_model(model: ModelAccess) -> ModelAccess:
+            kept = model.member_ids and tuple(k for k in model.member_ids if k not in member_ids)
+            return replace(model, member_ids=kept)
+
+        hashes = (m.credential_hash for m in self.members if m.member_id in member_ids)
+        return replace(
+            self,
+            members=tuple(m for m in self.members if m.member_id not in member_ids),
+            retired_hashes=self.retired_hashes.union(hashes),
+            models=tuple(map(omit_from_model, self.models)),
+        )
 
     def list_holders(self) -> set[str]:
         """Describe everyone who has access."""

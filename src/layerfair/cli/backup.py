@@ -167,6 +167,16 @@ def _print_access(result: "RestoreResult") -> None:
     deployment, access = result.deployment, result.access
     if holders := access.removed_holders:
         typer.echo(f"Recorded revocations and rotations end the access of {', '.join(holders)}.")
+    if member_ids := access.unlisted_member_ids:
+        typer.echo(
+            f"The latest member list lacks {', '.join(map(repr, member_ids))}, so the restore "
+            "revokes them. Repeat `layerfair member erase` for any that you had erased."
+        )
+    if member_ids := access.omitted_member_ids:
+        typer.echo(
+            f"The backup has an unfinished erasure of {', '.join(map(repr, member_ids))}. Add the "
+            "new members with these IDs again once `layerfair member erasures` shows it finished."
+        )
     if access.is_final:
         typer.echo(
             "The members and credentials are those that the old servers had last. "
