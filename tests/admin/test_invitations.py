@@ -228,3 +228,23 @@ def test_new_id_must_differ_from_the_others_in_more_than_case(cluster, tmp_path)
     with rehearse_restore(cluster, backup, tmp_path / "rehearsal") as rehearsal:
         listed = run_command(rehearsal.admin_kit, "member", "list").split()
     assert {"member-001", "Member-001"} <= set(listed)
+
+
+def test_second_revocation_withdraws_a_pending_credential(cluster, tmp_path):
+    run_command(cluster.admin_kit, "member", "revoke", "member-001")
+    with open_session(cluster.admin_kit, 60) as session:
+        path = invite_members(session, ["member-001"], tmp_path)["member-001"]
+    join_deployment(path, tmp_path / "kit")
+    run_command(cluster.admin_kit, "member", "revoke", "member-001")
+    error = run_command(cluster.admin_kit, "member", "approve", "member-001", expected_code=1)
+    assert "no invitation" in error
+    assert get_status_code(tmp_path / "kit") == 401
+
+
+def test_kit_of_a_join_after_a_move_has_the_new_addresses(cluster, tmp_path):
+    with open_session(cluster.admin_kit, 60) as session:
+        path = invite_members(session, ["north"], tmp_path)["north"]
+    with ExitStack() as stack:
+        finish_move(moved := prepare_move(stack, cluster, tmp_path / "moved", 1))
+        join_deployment(path, tmp_path / "kit")
+        assert moved.servers[0].config.address.url in load_kit(tmp_path / "kit").server_urls

@@ -1,11 +1,13 @@
 """The memory that this machine or container has."""
 
+import ctypes
 import os
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
 
+_MFD_CLOEXEC = 1
 _LIMIT_PATHS = ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes")
 _USAGE_PATHS = ("/sys/fs/cgroup/memory.current", "/sys/fs/cgroup/memory/memory.usage_in_bytes")
 
@@ -17,6 +19,14 @@ def get_usable_memory_bytes() -> int:
         with suppress(OSError, ValueError):  # Without a limit, the file is missing or has "max".
             limits.append(int(Path(path).read_text()))
     return min(limits)
+
+
+def create_memory_file(name: str) -> int:
+    """Like `os.memfd_create`, which Pythons built for an old glibc lack, such as conda-forge's."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    if (descriptor := int(libc.memfd_create(name.encode(), _MFD_CLOEXEC))) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
 
 
 def measure_unused_memory_share() -> float:

@@ -10,6 +10,7 @@ from typing import Any
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.errors import InvalidModelError
+from layerfair.protocol.models import OPTIONS_SIZE_HEADER
 from layerfair.tensors.model_file import map_checkpoint, write_model
 from layerfair.tensors.schema_file import get_schema_path
 
@@ -46,15 +47,18 @@ def _prepare_file(path: Path | None, temporary_path: Path) -> Path:
 
 
 def _send_file(target: str, path: Path, options: Mapping[str, object], call: Call) -> Any:
+    encoded_options = json.dumps(options).encode()
+
     def iterate_blocks() -> Iterator[bytes]:
+        yield encoded_options
         with path.open("rb") as file:
             while block := file.read(_BLOCK_BYTES):
                 yield block
                 call.record_offset(file.tell())
 
     headers = {
-        "Content-Length": str(path.stat().st_size),
-        "Layerfair-Model-Options": json.dumps(options),
+        "Content-Length": str(len(encoded_options) + path.stat().st_size),
+        OPTIONS_SIZE_HEADER: str(len(encoded_options)),
     }
     with call.open_response(
         "PUT", target, headers, iterate_blocks(), _STALL_TIMEOUT_SECONDS

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import math
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
@@ -10,6 +11,7 @@ from typing import Any
 from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
+from layerfair.metadata.store import MAX_TRANSACTION_OPERATIONS
 from layerfair.protocol.credentials import redact_credentials
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.problems import ErrorCode
@@ -21,6 +23,8 @@ from layerfair.rounds.models import read_all_models
 from layerfair.rounds.records import find_record, get_record, get_revisions
 
 _PAGE_DIGITS = 2
+# The rest is for the audit entry, and for the records of large values.
+_MAX_OPERATION_COUNT = MAX_TRANSACTION_OPERATIONS - 384
 
 
 @dataclass(frozen=True)
@@ -154,11 +158,22 @@ async def apply_action(metadata: MetadataStore, action: Action, origin: Origin) 
         raise RequestError(*outcome.refusal)
 
 
+def _check_operation_count(transaction: Transaction) -> None:
+    if (count := transaction.count_operations()) > _MAX_OPERATION_COUNT:
+        raise RequestError(
+            "invalid_request",
+            f"this change needs {count} metadata operations, and the limit for one request is "
+            f"{_MAX_OPERATION_COUNT}; split it into {math.ceil(count / _MAX_OPERATION_COUNT)} or "
+            "more requests with fewer members each",
+        )
+
+
 def _plan_request(
     snapshot: Snapshot, action: Action, origin: Origin, digest: str
 ) -> tuple[Transaction, _RequestOutcome]:
     try:
-        change = action.plan(snapshot)
+        if change := action.plan(snapshot):
+            _check_operation_count(change.transaction)
     except RequestError as error:
         refusal = error.code, redact_credentials(str(error))
         return Transaction(), _RequestOutcome(None, digest, refusal)

@@ -39,8 +39,6 @@ from layerfair.storage.catalog import Intent
 MAX_ACTIVE_MODEL_COUNT = 16
 # Each server keeps an index of every model's archive, and each release of storage reads all models.
 MAX_MODEL_NAME_COUNT = 100
-# A removal takes up to five of a transaction's 16,384 operations.
-_MAX_REMOVED_MEMBER_COUNT = 3000
 _MEMBER_RANGE = keys.build_range(keys.MEMBERS)
 _RETIREMENT_KEYS = (keys.OPEN_ROUND, keys.PUBLISHED, keys.COMMITTED, keys.RELEASES)
 ADDITION_RANGES = (MODEL_RANGE, _MEMBER_RANGE)
@@ -158,14 +156,7 @@ def set_eligible_members(model_name: str, member_ids: Sequence[str] | None) -> A
         _check_member_ids(snapshot, member_ids)
         if record.member_ids == sort_member_ids(member_ids):
             return None
-        change = plan_member_change(snapshot, record, member_ids)
-        if (count := len(change.details["removed_member_ids"])) > _MAX_REMOVED_MEMBER_COUNT:
-            raise RequestError(
-                "invalid_request",
-                f"this would remove {count} members; the limit for one request is "
-                f"{_MAX_REMOVED_MEMBER_COUNT}",
-            )
-        return change
+        return plan_member_change(snapshot, record, member_ids)
 
     ranges = scope_ranges(model_name, (get_record_key(model_name), _MEMBER_RANGE, *REMOVAL_RANGES))
     return Action("model.members", [model_name, member_ids], ranges, plan_change)

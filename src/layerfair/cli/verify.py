@@ -6,6 +6,8 @@ import sys
 import time
 from collections import Counter
 from dataclasses import asdict
+from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -15,7 +17,7 @@ from layerfair._support.stop_signals import catch_signals
 from layerfair._support.text import format_count
 from layerfair.cli.session_options import ModelName
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.models import DEFAULT_MODEL
+from layerfair.protocol.models import DEFAULT_MODEL, MODELS_PATH
 
 if TYPE_CHECKING:
     from layerfair.verification import CheckResult
@@ -56,11 +58,26 @@ def verify_deployment(
         kits = sorted(path.parent for path in directory.glob("members/*/kit.json"))
         if not kits:
             raise ConfigurationError(f"{directory / 'members'} holds no member kit")
-        _run_workload(kits[:member_count], history_directory, seconds, seed, model_name)
+        kits = list(islice(filter(partial(_is_eligible, model_name), kits), member_count))
+        if not kits:
+            raise ConfigurationError(
+                f"no kit in {directory / 'members'} is eligible for model {model_name!r}"
+            )
+        _run_workload(kits, history_directory, seconds, seed, model_name)
     result = check_history(load_history(history_directory))
     typer.echo(json.dumps(asdict(result)) if as_json else _format_result(result))
     if result.violations:
         raise typer.Exit(1)
+
+
+def _is_eligible(model_name: str, kit_directory: Path) -> bool:
+    from layerfair.client.transport import Transport
+
+    if model_name == DEFAULT_MODEL:
+        return True
+    with Transport(kit_directory) as transport:
+        models = transport.request_json("GET", MODELS_PATH, required_keys=["models"])["models"]
+    return any(model["name"] == model_name for model in models)
 
 
 def _run_workload(

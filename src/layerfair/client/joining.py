@@ -4,7 +4,7 @@ import json
 import math
 import time
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from os import PathLike
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -60,13 +60,17 @@ def _is_accepted(kit_directory: Path, retry_timeout: float) -> bool:
         return False
 
 
-def _redeem_invitation(invitation: Invitation, credential: str, retry_timeout: float) -> None:
+def _redeem_invitation(invitation: Invitation, credential: str, retry_timeout: float) -> Invitation:
+    """Return `invitation` with the addresses that the servers have announced since a move."""
     target = f"{REDEMPTION_PATH}?{urlencode({'member_id': invitation.member_id})}"
     content = json.dumps({"credential_hash": hash_credential(credential)}).encode()
     with TemporaryDirectory() as name:
         _write_kit(Path(name), invitation, invitation.secret)
         with Transport(name, retry_timeout=retry_timeout, state_directory=name) as transport:
             transport.send_change("PUT", target, content, {"Content-Type": "application/json"})
+            if set(transport.pool.urls) == set(invitation.server_urls):
+                return invitation
+            return replace(invitation, server_urls=sorted(transport.pool.urls))
 
 
 def _prepare_kit(directory: Path, invitation: Invitation, retry_timeout: float) -> None:
@@ -87,7 +91,7 @@ def _prepare_kit(directory: Path, invitation: Invitation, retry_timeout: float) 
         replace_file(pending_path, generate_credential().encode())
     credential = pending_path.read_text()
     try:
-        _redeem_invitation(invitation, credential, retry_timeout)
+        invitation = _redeem_invitation(invitation, credential, retry_timeout)
     except AuthenticationError as error:
         # The operator may have approved an attempt whose reply was lost.
         with TemporaryDirectory() as name:

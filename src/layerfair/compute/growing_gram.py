@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 
+from layerfair._support.memory import create_memory_file
 from layerfair.aggregation.packed_matrix import (
     Entries,
     Indexes,
@@ -62,7 +63,7 @@ class _SharedEntries:
         self._descriptor: int | None = None
         self.values: Entries = np.zeros(count, dtype)
         if self.values.nbytes >= _MIN_SHARED_BYTES:
-            self._descriptor = os.memfd_create("gram")
+            self._descriptor = create_memory_file("gram")
             weakref.finalize(self, os.close, self._descriptor)
             os.ftruncate(self._descriptor, self.values.nbytes)
             self.values = np.frombuffer(mmap.mmap(self._descriptor, 0), dtype)

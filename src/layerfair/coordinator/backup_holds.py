@@ -1,15 +1,19 @@
-"""Holds keep objects from being released while a backup copies them.
+"""Holds keep objects from being released while a backup or a new model copies them.
 
 A hold expires unless it is renewed, so an abandoned backup does not fill the disks. An early
 expiry fails that backup and nothing else. Only the coordinator's monotonic clock decides, since the
 server that renews a hold may have another time.
 """
 
+import asyncio
 import time
+import uuid
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.errors import RequestError
+from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import find_record, get_revisions
@@ -64,3 +68,29 @@ async def renew_hold(metadata: MetadataStore, backup_id: str) -> None:
     if abs(time.time() + HOLD_SECONDS - hold.expires_at) > RENEWAL_SECONDS:
         puts = {key: encode_hold(hold)}
         await metadata.commit(Transaction(get_revisions(snapshot, key), puts))
+
+
+@asynccontextmanager
+async def hold_objects(metadata: MetadataStore) -> AsyncIterator[Callable[[], Awaitable[None]]]:
+    """Hold every object during the block. Yield a function that exempts the later ones."""
+    key = keys.build_key(keys.HOLDS, hold_id := uuid.uuid4().hex)
+
+    async def narrow_hold() -> None:
+        snapshot = await metadata.read(key)
+        puts = {key: encode_hold(Hold(snapshot.revision, 0))}
+        await metadata.commit(Transaction(get_revisions(snapshot, key), puts))
+
+    async def renew_regularly() -> None:
+        while True:
+            await asyncio.sleep(RENEWAL_SECONDS)
+            with suppress(RequestError, UnavailableError):
+                await renew_hold(metadata, hold_id)
+
+    renewal = asyncio.create_task(renew_regularly())
+    try:
+        await metadata.commit(Transaction(puts={key: encode_hold(Hold(ALL_REVISIONS, 0))}))
+        yield narrow_hold
+    finally:
+        renewal.cancel()
+        with suppress(RequestError, UnavailableError):  # It then expires.
+            await metadata.commit(Transaction(deletes=[key]))

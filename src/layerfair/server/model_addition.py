@@ -1,6 +1,7 @@
 """Store the objects of a new named model, and add it in one transaction."""
 
 import asyncio
+import math
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -14,6 +15,7 @@ from layerfair.backup.first_version import build_first_version, select_history
 from layerfair.backup.seal_order import SealOrder
 from layerfair.compute.row_objects import create_row_reference, get_row_encoding
 from layerfair.coordinator.fenced_term import read_checkpoint
+from layerfair.coordinator.retention import get_intent_check_seconds
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
@@ -38,13 +40,14 @@ from layerfair.rounds.records import (
 from layerfair.rounds.schemas import read_schema
 from layerfair.server.model_capacity import ModelLoad, check_capacity
 from layerfair.server.node import Node
-from layerfair.storage.catalog import OBJECT_PREFIX, declare_intent, list_objects
+from layerfair.storage.catalog import OBJECT_PREFIX, Intent, declare_intent, list_objects
 from layerfair.storage.layout import ObjectReference, StoredModel, create_reference
 from layerfair.storage.reader import read_object
 from layerfair.storage.writer import create_memory_source, write_object
 from layerfair.tensors import ModelSchema
 
 _COPY_CONCURRENCY = 4
+_RENEWAL_CHECK_COUNT = 6
 
 
 @dataclass(frozen=True)
@@ -78,12 +81,19 @@ async def _list_loads(node: Node, snapshot: Snapshot) -> list[ModelLoad]:
     return loads
 
 
-async def _copy_objects(node: Node, sources: dict[ObjectReference, ObjectReference]) -> None:
+async def _copy_objects(
+    node: Node, sources: dict[ObjectReference, ObjectReference], intent: Intent
+) -> None:
     """Objects have no reference counts, so two models must not share one."""
-    slots = asyncio.Semaphore(_COPY_CONCURRENCY)
+    slots, renewed_at = asyncio.Semaphore(_COPY_CONCURRENCY), time.monotonic()
 
     async def copy_object(target: ObjectReference) -> None:
+        nonlocal renewed_at
         async with slots:
+            if time.monotonic() - renewed_at > _RENEWAL_CHECK_COUNT * get_intent_check_seconds():
+                renewed_at = math.inf  # Renewals must not overlap.
+                await intent.renew(node.metadata)
+                renewed_at = time.monotonic()
             source = create_memory_source(await read_object(node.network, sources[target]))
             await write_object(node.network, target, source, node.reserved_bytes)
 
@@ -148,7 +158,8 @@ async def add_model(node: Node, new: NewModel, arguments: object, origin: Origin
         for reference, content in contents.items():
             source = create_memory_source(content)
             await write_object(node.network, reference, source, node.reserved_bytes)
-        await _copy_objects(node, {row: checkpoint.history[key] for key, row in history.items()})
+        sources = {row: checkpoint.history[key] for key, row in history.items()}
+        await _copy_objects(node, sources, intent)
         other_names = list_model_names(snapshot, includes_retired=False)
         enrollments = {member_id: new.enrollments[member_id] for member_id in history}
         addition = models.StoredAddition(

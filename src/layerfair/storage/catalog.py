@@ -60,6 +60,13 @@ class Intent:
             deletes=[*transaction.deletes, *self.keys],
         )
 
+    async def renew(self, store: MetadataStore) -> None:
+        """Restart the timeout after which the coordinator aborts this intent."""
+        revisions, puts = dict.fromkeys(self.keys, self.revision), dict.fromkeys(self.keys, b"")
+        if not (revision := await store.commit(Transaction(revisions, puts))):
+            raise UnavailableError(f"{self.keys[0]} was aborted")
+        self.revision = revision
+
     async def commit(self, store: MetadataStore, transaction: Transaction) -> bool:
         """Commit `transaction` and the object records atomically.
 

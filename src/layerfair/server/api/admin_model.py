@@ -1,7 +1,6 @@
 """The administrator's route that replaces the model."""
 
 import asyncio
-import os
 import tempfile
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -12,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from aiohttp import web
 
+from layerfair._support.memory import create_memory_file
 from layerfair._support.serialization import decode_json
 from layerfair.admin_actions.audit import Origin, apply_action, read_request_entry
 from layerfair.admin_actions.model_replacement import (
@@ -24,11 +24,13 @@ from layerfair.archive.last_known_lookup import read_candidate_scores
 from layerfair.backup.manifest import compute_file_digest
 from layerfair.compute.disk_reserve import estimate_reserved_bytes, get_reserved_bytes
 from layerfair.errors import RequestError
+from layerfair.protocol.models import OPTIONS_SIZE_HEADER
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
 from layerfair.rounds.releases.transitions import CandidateChangedError
 from layerfair.server.api.access import get_origin
 from layerfair.server.api.admin import parse_token, read_versions
+from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, MAX_MEMBER_LIST_BYTES, parse_integer
 from layerfair.server.api.served_model import get_model_context
 from layerfair.server.model_context import ModelContext
 from layerfair.server.node import NODE
@@ -41,12 +43,32 @@ OPTIONS_HEADER = "Layerfair-Model-Options"
 routes = web.RouteTableDef()
 
 
+def _get_options_size(request: web.Request) -> int:
+    text, max_size = request.headers.get(OPTIONS_SIZE_HEADER, "0"), request.content_length or 0
+    return parse_integer(OPTIONS_SIZE_HEADER, text, min(max_size, MAX_MEMBER_LIST_BYTES))
+
+
+def get_file_size(request: web.Request) -> int:
+    return (request.content_length or 0) - _get_options_size(request)
+
+
+async def read_options(request: web.Request) -> bytes:
+    """Return the start of the body, or else the header, which proxies limit to about 8 KB."""
+    if not (size := _get_options_size(request)):
+        return request.headers.get(OPTIONS_HEADER, "{}").encode(errors="replace")
+    try:
+        return await asyncio.wait_for(request.content.readexactly(size), BODY_TIMEOUT_SECONDS)
+    except TimeoutError:
+        raise RequestError("request_timeout", "the body did not arrive in time") from None
+
+
 @routes.put("/v1/admin/model")
 async def replace_model(request: web.Request) -> web.Response:
     context = get_model_context(request)
     origin = get_origin(request, parse_token("request_id", request.query.get("request_id", "")))
+    encoded_options = await read_options(request)
     try:
-        options = decode_json(ModelOptions, request.headers.get(OPTIONS_HEADER, "{}").encode())
+        options = decode_json(ModelOptions, encoded_options)
     except ValueError:
         raise RequestError(
             "invalid_request",
@@ -72,8 +94,8 @@ class ModelUpload(NamedTuple):
 async def receive_model_file(
     request: web.Request, reserved_bytes: int
 ) -> AsyncIterator[ModelUpload]:
-    node, size = request.app[NODE], request.content_length
-    if size is None:
+    node, size = request.app[NODE], get_file_size(request)
+    if request.content_length is None:
         raise RequestError("length_required", "an upload needs a Content-Length header")
     # The upload, and this server's shard.
     if node.network.local.get_free_bytes() < reserved_bytes + 2 * size:
@@ -82,7 +104,7 @@ async def receive_model_file(
         )
     with tempfile.TemporaryDirectory(dir=node.scratch.root) as directory:
         path = Path(directory, "upload")
-        with path.open("w+b") as file, open(os.memfd_create("model"), "rb") as copy:
+        with path.open("w+b") as file, open(create_memory_file("model"), "rb") as copy:
             spool = Spool(file.fileno(), request.content, 0, size, reserved_bytes)
             await spool.receive_until(size)
             yield ModelUpload(path, Path(f"/proc/self/fd/{copy.fileno()}"), spool)

@@ -13,6 +13,7 @@ from layerfair.admin_actions.audit import Action, Origin, apply_action, read_req
 from layerfair.admin_actions.round_control import get_retained_version
 from layerfair.backup.manifest import compute_file_digest
 from layerfair.config import parse_settings
+from layerfair.coordinator.backup_holds import hold_objects
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Snapshot
 from layerfair.protocol.attachments import Attachment
@@ -24,8 +25,17 @@ from layerfair.rounds.records import Published, find_record, get_record, get_set
 from layerfair.server.api import model_documents as documents
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.admin import parse_origin
-from layerfair.server.api.admin_model import OPTIONS_HEADER, receive_model_file
-from layerfair.server.api.parsing import parse_json_object, read_json_object
+from layerfair.server.api.admin_model import (
+    OPTIONS_HEADER,
+    get_file_size,
+    read_options,
+    receive_model_file,
+)
+from layerfair.server.api.parsing import (
+    MAX_MEMBER_LIST_BYTES,
+    parse_json_object,
+    read_body,
+)
 from layerfair.server.api.served_model import SERVED_MODELS
 from layerfair.server.model_addition import NewModel, add_model
 from layerfair.server.node import NODE
@@ -65,7 +75,7 @@ async def list_models(request: web.Request) -> web.Response:
 @routes.put("/v1/admin/models/{name}")
 async def put_model(request: web.Request) -> web.Response:
     origin = parse_origin(request)
-    document = parse_json_object(OPTIONS_HEADER, request.headers.get(OPTIONS_HEADER, "{}"))
+    document = parse_json_object(OPTIONS_HEADER, await read_options(request))
     options = parse_settings(documents.NewModelOptions, document, f"invalid {OPTIONS_HEADER}")
     record = ModelRecord(
         check_model_name(request.match_info["name"]),
@@ -75,13 +85,15 @@ async def put_model(request: web.Request) -> web.Response:
     )
     if options.source is None:
         await _add_uploaded_model(request, record, options, origin)
-    elif request.content_length or options.layers or options.buffers or options.frozen:
+    elif get_file_size(request) or options.layers or options.buffers or options.frozen:
         raise RequestError(
             "invalid_request", "source excludes a model file, layers, buffers and frozen"
         )
     else:
-        new = await _read_source(request, record, options.source, options)
-        await add_model(request.app[NODE], new, [record.name, options.model_dump()], origin)
+        async with hold_objects(request.app[NODE].metadata) as narrow_hold:
+            new = await _read_source(request, record, options.source, options)
+            await narrow_hold()
+            await add_model(request.app[NODE], new, [record.name, options.model_dump()], origin)
     entry = await read_request_entry(request.app[NODE].metadata, origin.request_id)
     return web.json_response(entry.details)
 
@@ -184,9 +196,8 @@ async def _apply_action(request: web.Request, action: Action) -> web.Response:
 
 @routes.put("/v1/admin/models/{name}/members")
 async def put_eligible_members(request: web.Request) -> web.Response:
-    body = parse_settings(
-        documents.EligibleMembers, await read_json_object(request), "invalid body"
-    )
+    document = parse_json_object("the body", await read_body(request, MAX_MEMBER_LIST_BYTES))
+    body = parse_settings(documents.EligibleMembers, document, "invalid body")
     name = check_model_name(request.match_info["name"])
     return await _apply_action(request, models.set_eligible_members(name, body.member_ids))
 

@@ -114,6 +114,10 @@ _DOWNLOAD_PARAMETERS = (
     Parameter("header", "If-Range", STRING, "Ignore Range unless this is the ETag."),
     Parameter("header", "If-None-Match", STRING, "Respond 304 if the body has this ETag."),
 )  # fmt: skip
+_OPTIONS_SIZE = Parameter(
+    "header", "Layerfair-Model-Options-Size", COUNT,
+    "The options are in this many bytes at the start of the body, instead of in their header.",
+)  # fmt: skip
 _DOWNLOAD_RESPONSES: Mapping[int, Content] = {200: _MODEL_OR_STEPS, 206: _MODEL_OR_STEPS, 304: {}}
 _STEP_HEADERS = {BASE_DIGEST_HEADER: DIGEST}
 _NOTICE_HEADERS = {
@@ -451,6 +455,7 @@ _ADMINISTRATOR_OPERATIONS = (
                 "A JSON object with any of `layers` (patterns by layer name), `buffers` and "
                 "`frozen` (lists of patterns).",
             ),
+            _OPTIONS_SIZE,
         ],
         _BINARY,
     ),
@@ -567,6 +572,7 @@ _MODEL_OPERATIONS = (
         [
             _REQUEST_ID,
             Parameter("header", "Layerfair-Model-Options", STRING, "NewModelOptions, as JSON."),
+            _OPTIONS_SIZE,
         ],
         _BINARY,
     ),

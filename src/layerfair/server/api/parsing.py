@@ -14,6 +14,7 @@ from layerfair.protocol.update_ids import UPDATE_ID_RULE, is_valid_update_id
 from layerfair.rounds.evaluations import BoundEvaluation
 
 MAX_JSON_BYTES = 256 * 1024
+MAX_MEMBER_LIST_BYTES = 8 << 20
 BODY_TIMEOUT_SECONDS = 120
 REQUIRED_EVALUATION_FIELDS = {"digest", "loss", "sample_count"}
 _KNOWN_FIELDS = {"digest", *(field.name for field in fields(Evaluation))}
