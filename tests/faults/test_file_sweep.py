@@ -19,7 +19,7 @@ from faults import file_damage
 from faults.confirmed_data import RETAINED_VERSION_COUNT, TIMEOUT_SECONDS, ConfirmedData
 from support.cluster import copy_deployment, start_cluster, wait_until
 from support.commands import run_command
-from support.etcd_versions import NEWER_ETCD, requires_newer_etcd
+from support.etcd_versions import OLDER_ETCD, requires_older_etcd
 from support.metadata_cluster import connect, retry_until
 
 from layerfair.admin.health import wait_until_healthy
@@ -251,8 +251,8 @@ def start_sweep(directory, server_count, etcd_executable):
 
 def list_clusters():
     if not CASE_PATTERN:
-        return [("etcd", 3), pytest.param(NEWER_ETCD, 5, marks=requires_newer_etcd)]
-    executables = os.environ.get("LAYERFAIR_SWEEP_ETCD", f"etcd {NEWER_ETCD}").split()
+        return [("etcd", 3), pytest.param(OLDER_ETCD, 5, marks=requires_older_etcd)]
+    executables = os.environ.get("LAYERFAIR_SWEEP_ETCD", f"etcd {OLDER_ETCD}").split()
     return list(itertools.product(executables, (3, 5)))
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -11,6 +12,7 @@ from faults.namespaces import can_create_namespaces
 from faults.scenarios import list_scenarios
 from faults.summary import RESULT_FILE_NAME
 from faults.topology_scenarios import MAX_WAIT_SECONDS
+from support.etcd_versions import OLDER_ETCD, requires_older_etcd
 
 NETWORK_KINDS = ["partition", "one_way_partition", "link_bypassing_coordinator", "lost_replies"]
 MACHINE_KINDS = ["cluster_power_loss", "full_disk", "slow_disk", "clock_skew"]
@@ -33,6 +35,13 @@ INPUT_KINDS = ["mismatched_configuration", "extreme_majority", "credential_rotat
 )
 def test_promises_hold_during_faults(tmp_path, server_count, seed, kinds):
     run_campaign(tmp_path, server_count, seed, kinds)
+
+
+@requires_older_etcd
+def test_promises_hold_with_the_oldest_etcd(tmp_path, monkeypatch):
+    (tmp_path / "etcd").symlink_to(shutil.which(OLDER_ETCD))
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    run_campaign(tmp_path, 3, 4, ["deposed_etcd_leader", "empty_disk"])
 
 
 def test_promises_hold_with_sketches_and_compiled_kernels(tmp_path):

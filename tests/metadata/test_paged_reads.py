@@ -1,7 +1,7 @@
 import asyncio
 
 import pytest
-from support.etcd_versions import NEWER_ETCD, requires_newer_etcd
+from support.etcd_versions import OLDER_ETCD, requires_older_etcd
 from support.metadata_cluster import (
     connect,
     create_metadata_cluster,
@@ -14,7 +14,7 @@ from layerfair.metadata import Range, Transaction
 from layerfair.metadata.etcd import MAX_PAGE_SIZE
 
 
-@pytest.fixture(params=["etcd", pytest.param(NEWER_ETCD, marks=requires_newer_etcd)])
+@pytest.fixture(params=["etcd", pytest.param(OLDER_ETCD, marks=requires_older_etcd)])
 def cluster(request, tmp_path):
     cluster = create_metadata_cluster(tmp_path, 2, etcd_executable=request.param)
     try:

@@ -4,7 +4,7 @@ import asyncio
 import random
 
 import pytest
-from support.etcd_versions import NEWER_ETCD, requires_newer_etcd
+from support.etcd_versions import OLDER_ETCD, requires_older_etcd
 from support.metadata_cluster import (
     connect,
     create_metadata_cluster,
@@ -27,7 +27,7 @@ PREFIX = Range("t/", is_prefix=True)
 
 
 @pytest.fixture(
-    scope="module", params=["sqlite", "etcd", pytest.param(NEWER_ETCD, marks=requires_newer_etcd)]
+    scope="module", params=["sqlite", "etcd", pytest.param(OLDER_ETCD, marks=requires_older_etcd)]
 )
 def cluster(request, tmp_path_factory):
     directory = tmp_path_factory.mktemp("contract")

@@ -8,7 +8,13 @@ from pathlib import Path
 
 import pytest
 from support.cluster import wait_until
-from support.etcd_versions import LATEST_ETCD, NEWER_ETCD, requires_newer_etcd
+from support.etcd_versions import (
+    LATEST_ETCD,
+    NEWER_ETCD,
+    OLDER_ETCD,
+    requires_newer_etcd,
+    requires_older_etcd,
+)
 from support.metadata_cluster import (
     create_metadata_cluster,
     read_member_id,
@@ -33,6 +39,7 @@ from layerfair.supervisor.file_scrub import find_damaged_file
 from layerfair.supervisor.peers import Peers
 
 RUN_ETCD = f'exec "{shutil.which("etcd")}" "$@"'
+RUN_OLDER_ETCD = f'exec "{shutil.which(OLDER_ETCD)}" "$@"'
 RUN_NEWER_ETCD = f'exec "{shutil.which(NEWER_ETCD)}" "$@"'
 
 
@@ -122,14 +129,14 @@ async def assert_refused(server, commands, message):
     assert message in server.log_path.read_text().splitlines()[-1]
 
 
+@requires_older_etcd
 @requires_newer_etcd
 async def test_rolling_upgrade_works_and_an_older_version_is_then_refused(
     start_metadata_cluster, script_path
 ):
+    write_script(script_path, RUN_OLDER_ETCD)
     servers = (await start_metadata_cluster(3, etcd_executable=str(script_path))).servers
     a, _, c = servers
-    if etcd_process.check_etcd(a.config) >= (3, 5):
-        pytest.skip("etcd on PATH is not 3.4")
     members = (await read_membership(a)).members
 
     await wait_for_cluster_version(c, (3, 4, 0))
@@ -142,7 +149,7 @@ async def test_rolling_upgrade_works_and_an_older_version_is_then_refused(
     await wait_for_cluster_version(c, (3, 5, 0))
     for stop_server in (c.kill, c.wipe):
         stop_server()
-        await assert_refused(c, RUN_ETCD, "cluster runs etcd 3.5")
+        await assert_refused(c, RUN_OLDER_ETCD, "cluster runs etcd 3.5")
     assert (await read_membership(a)).members == members
     assert await read_value(a) == b"1"
 
