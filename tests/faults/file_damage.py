@@ -34,6 +34,7 @@ _TRANSIENT_PATTERN = "|".join(
     [
         r"data/(metadata/)?\.[^/]+",
         r"data/metadata\.discarded/.+",
+        r"data/metadata/retained-database-v1",  # Otherwise a hard link to "etcd-database".
         r"data/metadata/unproven-peer-v1-\d+-\d+-\d+",  # Unused after the start that created it.
         r"data/metadata/etcd/member/(wal\.tmp/.+|wal/.+\.broken)",
         r"data/metadata/etcd/member/snap/(.+\.snap\.db|.+\.broken|tmp\d+|db\.tmp\..+)",

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from support.cluster import copy_deployment, wait_until
 from support.commands import run_command
-from support.known_issues import check_promise, mark_known_issue
+from support.etcd_versions import OLDER_ETCD, requires_older_etcd
 from support.metadata_cluster import (
     POSTPONE_COMPARISONS,
     connect,
@@ -17,6 +17,7 @@ from support.metadata_cluster import (
     read_value,
     retry_until,
     start_servers,
+    transfer_leadership,
     use_metadata_server,
     wait_for_log,
     write_value,
@@ -26,7 +27,8 @@ from layerfair.cluster.local import LocalServer, stop_servers
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
-from layerfair.supervisor.etcd_process import get_database_path
+from layerfair.supervisor.etcd_process import get_database_path, list_snapshot_paths
+from layerfair.supervisor.key_repair import get_retained_database_path
 from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.scrub import RECHECK_SECONDS
 
@@ -248,7 +250,6 @@ async def force_snapshot_for_absent_servers(server):
             )
 
 
-@mark_known_issue("etcd overwrites the database of a lagging member during a dispute")
 async def test_lagging_intact_database_survives_a_damaged_leader(start_metadata_cluster):
     damaged, intact, lagging = await stop_third_server(await start_metadata_cluster(3))
     intact.kill()
@@ -261,7 +262,53 @@ async def test_lagging_intact_database_survives_a_damaged_leader(start_metadata_
     intact.start()
     async with connect_to_member(intact) as member:
         value = (await retry_until(lambda: member.read("receipt"))).get("receipt").value
-    check_promise(value == ORIGINAL_VALUE, "the only intact database was overwritten")
+    assert value == ORIGINAL_VALUE, "the only intact database was overwritten"
+    await assert_servers_resume([damaged, intact, lagging])
+
+
+async def assert_servers_resume(servers):
+    assert [await read_value(server, "receipt") for server in servers] == [ORIGINAL_VALUE] * 3
+    await wait_for_reports(servers, database_state="verified")
+    await write_value(servers[0], b"2")
+    assert list_discarded(servers) == []
+
+    async def has_released_earlier_files():
+        configs = [server.config for server in servers]
+        return all(get_retained_database_path(c).samefile(get_database_path(c)) for c in configs)
+
+    await retry_until(has_released_earlier_files)
+
+
+@pytest.mark.parametrize(
+    ("damage_database", "etcd_executable"),
+    [(remove_receipt, "etcd"), pytest.param(modify_value, OLDER_ETCD, marks=requires_older_etcd)],
+)
+async def test_keys_are_restored_after_a_snapshot_has_replaced_the_last_intact_database(
+    start_metadata_cluster, damage_database, etcd_executable
+):
+    cluster = await start_metadata_cluster(3, etcd_executable=etcd_executable)
+    damaged, intact, lagging = servers = await stop_third_server(cluster)
+    intact.pause()  # As in a partition, it receives the snapshot without a restart.
+    damaged.stop()
+    damage_database(damaged)
+    damaged.start(), lagging.start()
+    await wait_for_reports([lagging], dissenter_names=("server-2",))
+    get_retained_database_path(lagging.config).unlink()  # It has the original value too.
+    old_paths = list_snapshot_paths(damaged.config)
+    async with connect_to_member(damaged) as member:
+        while list_snapshot_paths(damaged.config) == old_paths:
+            requests = (
+                member.gateway.call("kv/deleterange", {"key": "/w=="}, 60) for _ in range(100)
+            )
+            await asyncio.gather(*requests)
+    damaged.stop(), damaged.start()  # Its log then starts at that snapshot.
+    await wait_for_reports([damaged], has_reached_quorum=True)
+    await transfer_leadership(damaged, lagging)
+    inode = get_database_path(intact.config).stat().st_ino
+    intact.resume()
+    await assert_servers_resume(servers)
+    assert get_database_path(intact.config).stat().st_ino != inode
+    assert re.search("restored . of its keys", intact.log_path.read_text())
 
 
 async def test_copy_confirms_no_read_of_its_running_source(start_metadata_cluster):

@@ -63,7 +63,8 @@ async def test_defragmentation_without_disk_space_does_not_crash_etcd(
     start_metadata_cluster, etcd_executable
 ):
     """etcd's issue 18810."""
-    a = (await start_metadata_cluster(3, etcd_executable=etcd_executable)).servers[0]
+    a, _, c = (await start_metadata_cluster(3, etcd_executable=etcd_executable)).servers
+    c.kill()  # Otherwise the supervisor would stop the full member.
     async with connect(a) as store:
         puts = {f"filler/{index}": bytes(2**17) for index in range(16)}
         await retry_until(lambda: store.commit(Transaction(puts=puts)))

@@ -2,12 +2,15 @@
 
 import asyncio
 import re
+import shutil
+import subprocess
 from contextlib import suppress
 from dataclasses import replace
 
+import psutil
 import pytest
 from support.cluster import wait_until
-from support.etcd_versions import parametrize_etcd
+from support.etcd_versions import OLDER_ETCD, parametrize_etcd, requires_older_etcd
 from support.metadata_cluster import (
     connect,
     connect_to_member,
@@ -16,14 +19,18 @@ from support.metadata_cluster import (
     read_value,
     retry_until,
     start_servers,
+    wait_for_log,
+    wait_until_recorded,
     write_value,
 )
+from support.volumes import mount_memory_directory
 
 from layerfair.config import CONFIG_FILE_NAME
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
 from layerfair.metadata.gateway import QuotaExceededError
 from layerfair.supervisor.etcd_process import get_database_path
+from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.quota import QuotaMaintainer
 
 QUOTA_BYTES = 8 * 2**20
@@ -119,3 +126,94 @@ async def test_defragmentation_that_overlaps_a_snapshot_serves_no_old_value(
     c.start()
     assert await read_value(c) == b"2"
     assert await read_member_id(c) != member_id
+
+
+@requires_older_etcd
+async def test_replaced_files_are_compared_at_the_revision_of_a_compaction(start_metadata_cluster):
+    """Servers whose files are unverified write nothing, so no later revision would follow."""
+    servers = (await start_metadata_cluster(3, etcd_executable=OLDER_ETCD)).servers
+    for server in servers:
+        psutil.Process(server.pid).suspend()  # Its etcd keeps running.
+    async with connect_to_member(servers[0]) as store:
+        revision = await retry_until(lambda: store.commit(Transaction(puts={"version": b"2"})))
+        await store.gateway.call("kv/compaction", {"revision": revision, "physical": True}, 60)
+    for server in servers:
+        async with connect_to_member(server) as store:
+            await store.gateway.call("maintenance/defragment", {}, 60)
+    for server in servers:
+        server.resume()
+    for server in servers:
+        await wait_until_recorded(server, servers)  # Only a verified server publishes a position.
+
+
+@parametrize_etcd
+async def test_servers_resume_after_their_defragmentation_and_a_restart(
+    start_metadata_cluster, etcd_executable
+):
+    settings = {"etcd_executable": etcd_executable, "etcd_quota_bytes": QUOTA_BYTES}
+    a, b, c = servers = (await start_metadata_cluster(3, **settings)).servers
+    await create_snapshots(servers)  # Without one, no file can be a copy.
+    c.kill()
+    async with connect(a) as store:
+        await fill_database(store)
+    await wait_for_log(a, "defragmenting")
+    await wait_for_log(b, "defragmenting")
+    await write_value(a, b"2")
+    await wait_until_recorded(a, [a, b])
+    await wait_until_recorded(b, [a, b])
+    assert [Provenance(server.config).is_copy() for server in (a, b)] == [False, False]
+    b.kill()
+    await start_servers([b])
+    assert await read_value(b) == b"2"
+
+
+@requires_older_etcd
+async def test_restart_after_the_alarm_replays_no_refused_put(start_metadata_cluster):
+    a, *_ = servers = (await start_metadata_cluster(3, etcd_executable=OLDER_ETCD)).servers
+    for server in servers:
+        psutil.Process(server.pid).suspend()  # No position is then written after the alarm.
+    async with connect_to_member(a) as store:
+        alarm = {"action": "ACTIVATE", "memberID": "1", "alarm": "NOSPACE"}
+        await store.gateway.call("maintenance/alarm", alarm, 60)
+        with pytest.raises(QuotaExceededError):
+            await store.commit(Transaction(puts={"version": b"refused"}))
+        await QuotaMaintainer(store, a.config)._reclaim_space(has_alarm=True)
+    (etcd,) = psutil.Process(a.pid).children()
+    command = etcd.cmdline()
+    etcd.terminate()
+    await asyncio.to_thread(wait_until, lambda: etcd.status() == psutil.STATUS_ZOMBIE)
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+        try:
+            async with connect_to_member(a) as store:
+                snapshot = await retry_until(lambda: store.read("version"))
+        finally:
+            process.kill()
+    assert snapshot.get("version").value == b"1"
+
+
+async def test_member_without_disk_space_stops_until_it_can_defragment(start_metadata_cluster):
+    a, b, c = (await start_metadata_cluster(3, etcd_quota_bytes=QUOTA_BYTES)).servers
+    member_id = await read_member_id(c)
+    c.stop()
+    directory = get_database_path(c.config).parent
+    content = (directory / "db").read_bytes()
+    with mount_memory_directory(directory, 3 * QUOTA_BYTES):
+        (directory / "db").write_bytes(content)
+        await start_servers([c])
+        async with connect(a) as store:
+            puts = {f"live/{index}": VALUE for index in range(8)}
+            await retry_until(lambda: store.commit(Transaction(puts=puts)))
+            psutil.Process(c.pid).suspend()  # It must not defragment before its disk is full.
+            await fill_database(store)
+        (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - 2**19))
+        c.resume()
+        await wait_for_log(c, "etcd will be stopped.* a defragmentation needs(?s:.*)etcd exited")
+        await write_value(a, b"2")
+        async with connect_to_member(b) as store:
+            assert await store.list_alarms() == []
+        (directory / "filler").unlink()
+        await wait_for_log(c, "defragmenting")
+        a.kill()
+        await write_value(c, b"3")
+        assert await read_member_id(c) == member_id
+        c.kill()

@@ -21,8 +21,9 @@ class TcpProxy(socketserver.ThreadingTCPServer):
     daemon_threads = True
     request_queue_size = 128
 
-    def __init__(self, target_url=None, bytes_per_second=None, cut_after_bytes=None):
-        super().__init__(("127.0.0.1", 0), None)
+    def __init__(self, target_url=None, bytes_per_second=None, cut_after_bytes=None, port=0):
+        self.allow_reuse_address = bool(port)
+        super().__init__(("127.0.0.1", port), None)
         self.target_url = target_url
         self.bytes_per_second = bytes_per_second
         self.cut_after_bytes = cut_after_bytes

@@ -6,7 +6,7 @@ import struct
 from collections.abc import Iterator
 from pathlib import Path
 
-from layerfair.supervisor.raft_log import decode_varint
+from layerfair.supervisor.raft_log import decode_message, decode_varint
 
 _PAGE_HEADER = struct.Struct("<QHHI")  # ID, flags, element count, overflow page count.
 _META = struct.Struct("<8xI4xQ16xQQQ")  # Page size, root, page count, transaction ID, checksum.
@@ -162,6 +162,23 @@ def read_applied_index(path: Path) -> int:
             return int.from_bytes({key: value for key, value, _ in entries}[b"consistent_index"])
     except (FileNotFoundError, LookupError, struct.error, _MalformedError):
         return 0
+
+
+def read_entries(path: Path) -> list[tuple[bytes, bytes, int]]:
+    """Return each key's latest value and revision. Nothing if the file is absent or malformed."""
+    entries: dict[bytes, tuple[bytes, bytes, int]] = {}
+    try:
+        with path.open("rb") as file:
+            database = _BoltFile(file.fileno())
+            for revision, message, _ in database.walk_bucket(database.list_buckets()[b"key"]):
+                size, offset = decode_varint(message, 1)
+                key, (_, value) = message[offset:][:size], decode_message(message[offset + size :])
+                entries[key] = key, value, int.from_bytes(revision[:8])
+                if revision[17:]:  # A deletion.
+                    del entries[key]
+    except (FileNotFoundError, LookupError, struct.error, _MalformedError):
+        return []
+    return list(entries.values())
 
 
 def _check_buckets(database: _BoltFile, checked_keys: dict[bytes, bytes]) -> None:

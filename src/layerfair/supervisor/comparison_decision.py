@@ -54,6 +54,8 @@ class Comparison:
     """The database equals those of all peers, or those of a majority that are no copies."""
     is_content_verified: bool = False
     """By an independent majority, by a digest, or since no other database remains."""
+    has_only_damaged_copies: bool = False
+    """The database fails a digest, and every other database that remains equals it."""
 
 
 @dataclass(frozen=True)
@@ -135,8 +137,16 @@ def decide_comparison(evidence: Evidence) -> Comparison:
     )
     damaged_names = evidence.list_peers(Relation.CORRUPT_THERE, Relation.SAME_AS_MALFORMED)
     differing_names = tuple(sorted(mismatched_names.union(damaged_names)))
+    has_only_damaged_copies = (
+        evidence.digest_result is DigestResult.MISMATCH and outcome is Outcome.UNVERIFIED_COPY
+    )
     return Comparison(
-        outcome, differing_names, _find_better_peer(evidence), is_independent, is_verified
+        outcome,
+        differing_names,
+        _find_better_peer(evidence),
+        is_independent,
+        is_verified,
+        has_only_damaged_copies,
     )
 
 

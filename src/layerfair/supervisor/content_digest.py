@@ -25,7 +25,9 @@ from layerfair.supervisor.stored_entries import ALL_KEYS, decode_entry, scan_ent
 from layerfair.supervisor.stores import read_database_inode
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS
 
-_MODULUS = 2**63
+DIGEST_MODULUS = 2**63
+REPAIR_KEY = b"cluster/repair"
+"""Written last by `key_repair`: the sum of the hashes that the restored keys had as written."""
 _FILE_BYTES = 256
 _SAVE_INTERVAL_SECONDS = 0.02
 
@@ -42,23 +44,28 @@ async def compute_digest_value(store: EtcdStore, revision: int) -> int:
     value = 0
     async for entry in scan_entries(store, revision):
         value += entry.compute_hash()
-    return value % _MODULUS
+    return value % DIGEST_MODULUS
 
 
 def apply_events(digest: ContentDigest, events: Iterable[Json]) -> ContentDigest | None:
     """Return None if a revision or a replaced entry is missing, as after a compaction."""
     revision, value = digest.revision, digest.value
+    replaced_value = 0  # Of the previous entries of the current revision's events.
     for event in events:
         entry, previous = decode_entry(event["kv"]), event.get("prev_kv")
         is_creation = int(event["kv"].get("version", 0)) == 1
         if entry.revision > revision + 1 or not (previous or is_creation):
             return None
-        revision = entry.revision
+        if entry.revision > revision:
+            revision, replaced_value = entry.revision, 0
+        if entry.key == REPAIR_KEY and entry.value.isdigit():  # Those entries were damaged.
+            value += replaced_value - int(entry.value)
         if previous:
-            value -= decode_entry(previous).compute_hash()
+            previous_hash = decode_entry(previous).compute_hash()
+            value, replaced_value = value - previous_hash, replaced_value + previous_hash
         if event.get("type") != "DELETE":
             value += entry.compute_hash()
-    return replace(digest, revision=revision, value=value % _MODULUS)
+    return replace(digest, revision=revision, value=value % DIGEST_MODULUS)
 
 
 class DigestTracker:
@@ -88,6 +95,11 @@ class DigestTracker:
             raise UnavailableError("the database was replaced during its scan")
         self._set_digest(ContentDigest(revision, value, inode))
         self._recomputed.set()
+
+    def set_inode(self, inode: int) -> None:
+        """The file `inode` has the contents of the digest's earlier file."""
+        if self._digest:
+            self._set_digest(replace(self._digest, inode=inode))
 
     async def run(self) -> None:
         await get_first_result([self._track_changes(), self._save_changes()])

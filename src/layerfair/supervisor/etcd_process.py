@@ -31,6 +31,9 @@ from layerfair.tls.revocation import extend_revocation_list
 
 STOP_TIMEOUT_SECONDS = 2.0
 POLL_INTERVAL_SECONDS = 0.05
+_SNAPSHOT_ENTRY_COUNT = 5000
+MAX_LOG_ENTRY_COUNT = _SNAPSHOT_ENTRY_COUNT + 5000
+"""etcd keeps 5,000 entries before its last snapshot. A member that lags by more gets a snapshot."""
 _PR_SET_TIMERSLACK = 29
 # Go's monitor thread polls every 20 microseconds after each wake-up. This halves etcd's wake-ups.
 _TIMER_SLACK_NANOSECONDS = 1_000_000
@@ -45,7 +48,7 @@ _FIXED_FLAGS = {
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "1m",
     # Log entries stay in memory until a snapshot; the default keeps 100,000.
-    "snapshot-count": 5000,
+    "snapshot-count": _SNAPSHOT_ENTRY_COUNT,
     "max-snapshots": 2,
     "max-wals": 2,
     "max-txn-ops": MAX_TRANSACTION_OPERATIONS + 1,

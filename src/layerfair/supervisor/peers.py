@@ -15,6 +15,7 @@ from pydantic import BaseModel, ValidationError
 from layerfair._support.checksummed_json import add_checksum
 from layerfair._support.concurrency import gather_or_cancel, get_first_result
 from layerfair._support.files import replace_file
+from layerfair._support.quorum import get_majority_count
 from layerfair._support.sockets import listen_on_port
 from layerfair.config import (
     AddressFile,
@@ -110,6 +111,8 @@ class PeerReport(_PeerMessage):
     has_reached_quorum: bool = False
     """The running etcd process has answered a read, even if its database is unverified."""
     content_digest: ContentDigest | None = None
+    has_database_space: bool = False
+    """The running member's database is far enough from its quota to end a NOSPACE alarm."""
     session_tokens: SessionTokens = SessionTokens()
     """For the `session` of the request."""
     generation: int = 0
@@ -206,6 +209,7 @@ class Peers:
         self.servers = config.servers
         self.deployment_id = read_deployment_id(config)
         self.unreachable_names: tuple[str, ...] = ()
+        self.latest_reports: Mapping[str, PeerReport] = {}
         self.session: Session | None = None
         """See `_PeerMessage`, also for `witness_names` and `has_voted`."""
         self.witness_names: tuple[str, ...] = ()
@@ -229,6 +233,13 @@ class Peers:
 
     def list_voters(self, reports: Mapping[str, PeerReport]) -> list[ServerAddress]:
         return [s for s in self.list_others() if s.name in reports and reports[s.name].is_voting]
+
+    def has_connected_majority(self, reports: Iterable[PeerReport]) -> bool:
+        """Return whether one server of `reports` reaches enough of them for a majority."""
+        candidates = {report.server_name: report for report in reports}
+        majority_count = get_majority_count(len(self.servers))
+        counts = (sum(map(item.can_reach, candidates)) for item in candidates.values())
+        return any(count >= majority_count for count in counts)
 
     def list_replaced_addresses(self) -> list[ServerAddress]:
         """Omit what only `layerfair.toml` lists, since that machine may never have started."""
@@ -280,6 +291,7 @@ class Peers:
             await gather_or_cancel(map(self._fetch_report, self._list_newer_hints()))
         reports = {report.server_name: report for report in replies if report is not None}
         self.unreachable_names = tuple(s.name for s in self.list_others() if s.name not in reports)
+        self.latest_reports = reports
         return reports
 
     async def fetch_named_reports(self, names: Collection[str]) -> dict[str, PeerReport]:
@@ -372,15 +384,19 @@ class Peers:
                     await response.read()
 
     async def _request_hash(self, server: ServerAddress, revision: int) -> tuple[int, int] | None:
-        url, body = f"{self._get_etcd_peer_url(server)}/members/hashkv", {"revision": revision}
-        try:
-            async with self._session.get(
-                url, json=body, timeout=HASH_TIMEOUT, server_hostname=server.host
-            ) as response:
-                reply = await response.json()
-        except (aiohttp.ClientError, OSError, ValueError):
-            return None
-        return reply.get("hash", 0), reply.get("compact_revision", 0)
+        """Early releases refuse the revision of a compaction, except as the current one, 0."""
+        url = f"{self._get_etcd_peer_url(server)}/members/hashkv"
+        with suppress(aiohttp.ClientError, OSError, ValueError):
+            for body in ({"revision": revision}, {"revision": 0}):
+                async with self._session.get(
+                    url, json=body, timeout=HASH_TIMEOUT, server_hostname=server.host
+                ) as response:
+                    if response.status != 200:
+                        continue
+                    reply = await response.json()
+                if body["revision"] or reply["header"].get("revision") == revision:
+                    return reply.get("hash", 0), reply.get("compact_revision", 0)
+        return None
 
     async def _fetch_report(self, server: ServerAddress) -> PeerReport | None:
         url = format_url(server.host, server.supervisor_port)

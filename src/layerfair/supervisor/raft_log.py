@@ -45,7 +45,7 @@ class LogEnd(NamedTuple):
         if used_size + -used_size % _PAGE_BYTES >= start + size or size > _MAX_RECORD_BYTES:
             return True
         try:  # A damaged size disagrees with the record's own.
-            integers, _ = _decode_message(self.content[start : start + size].ljust(size, b"\0"))
+            integers, _ = decode_message(self.content[start : start + size].ljust(size, b"\0"))
         except IndexError:
             return True
         return set(integers) != {1, 2}
@@ -59,7 +59,7 @@ def decode_varint(message: bytes, offset: int) -> tuple[int, int]:
     return value | byte << shift, offset + 1
 
 
-def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
+def decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
     """Return a protobuf message's integers by field number, and its last field of bytes.
 
     Raises IndexError if the message is malformed.
@@ -95,19 +95,19 @@ class _LogReader:
 
     def get_last_index(self) -> int:
         return max(
-            _decode_message(self._last_records.get(record_type, b""))[0].get(field, 0)
+            decode_message(self._last_records.get(record_type, b""))[0].get(field, 0)
             for record_type, field in _INDEX_FIELD_BY_RECORD.items()
         )
 
     def get_last_term(self) -> int:
         return max(
-            _decode_message(self._last_records.get(record_type, b""))[0].get(_TERM_FIELD, 0)
+            decode_message(self._last_records.get(record_type, b""))[0].get(_TERM_FIELD, 0)
             for record_type in _INDEX_FIELD_BY_RECORD
         )
 
     def get_last_entry(self) -> tuple[int, int]:
         """Return the term and the index of the last entry record."""
-        fields, _ = _decode_message(self._last_records.get(_ENTRY_RECORD, b""))
+        fields, _ = decode_message(self._last_records.get(_ENTRY_RECORD, b""))
         return fields.get(_TERM_FIELD, 0), fields.get(_INDEX_FIELD_BY_RECORD[_ENTRY_RECORD], 0)
 
     def has_only_header(self) -> bool:
@@ -136,7 +136,7 @@ class _LogReader:
     def read_record(self, record: bytes) -> bool:
         """Return False, and keep the state, if the record is invalid."""
         try:
-            integers, data = _decode_message(record)
+            integers, data = decode_message(record)
         except IndexError:
             return False
         record_type, checksum = integers.get(1, 0), integers.get(2, 0)
@@ -224,7 +224,7 @@ async def delete_unused_log(etcd_directory: Path) -> None:
 def is_snapshot_intact(content: bytes) -> bool:
     """Verify the content of a `.snap` file."""
     try:
-        integers, data = _decode_message(content)
+        integers, data = decode_message(content)
     except IndexError:
         return False
     return bool(data) and integers.get(1) == google_crc32c.value(data)

@@ -10,7 +10,6 @@ from contextlib import suppress
 from typing import NoReturn
 
 from layerfair._support.concurrency import sleep_until_tick
-from layerfair._support.quorum import get_majority_count
 from layerfair.config import ServerAddress, ServerConfig, list_revoked_serials
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range
@@ -21,9 +20,11 @@ from layerfair.supervisor.comparison_decision import Comparison, Outcome
 from layerfair.supervisor.content_digest import DigestTracker
 from layerfair.supervisor.etcd_cluster import commit_barrier
 from layerfair.supervisor.file_scrub import DatabaseCheck, find_damaged_file
+from layerfair.supervisor.key_repair import repair_keys, retain_database
 from layerfair.supervisor.leadership import EtcdLeadership
 from layerfair.supervisor.peers import DatabaseState, Peers
 from layerfair.supervisor.provenance import Provenance
+from layerfair.supervisor.quota import defragment_database
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS
 from layerfair.tls.revocation import extend_revocation_list
 
@@ -74,6 +75,17 @@ class Scrubber:
         inode = self.provenance.read_inode()
         return inode != self._condition.verified_inode and self.provenance.is_copy()
 
+    async def defragment_database(self) -> None:
+        """The new file is as independent as the old one, since no other server has supplied it."""
+        inode, is_copy = self.provenance.read_inode(), self.provenance.is_copy()
+        digest = self.digests.read_digest()
+        old_inode, new_inode = await defragment_database(self._store, self._config)
+        if inode == old_inode and not is_copy:
+            self.provenance.set_independent_inode(new_inode)
+            await asyncio.to_thread(self.provenance.save_changes)
+        if digest and digest.inode == old_inode:
+            self.digests.set_inode(new_inode)
+
     async def wait_for_corruption(self) -> Comparison:
         """Return once other servers have shown that the local database is damaged."""
         mismatch_count, agreed_at = 0, time.monotonic()
@@ -93,6 +105,8 @@ class Scrubber:
             elif is_confirmed:
                 await self._enter_dispute(comparison, is_new)
             elif outcome is Outcome.UNVERIFIED_COPY and inode != self._condition.verified_inode:
+                if comparison.has_only_damaged_copies:
+                    await self._repair_keys()
                 await self._wait_as_unverified_copy()
                 continue
             elif not is_new and uncompared_seconds > MAX_UNCOMPARED_SECONDS:
@@ -113,12 +127,18 @@ class Scrubber:
         self._condition.verified_inode, self._unverified_count = inode, 0
         self.provenance.set_dissenters(())
         self._set_state("verified", None)
+        await asyncio.to_thread(retain_database, self._config, inode)
         if is_content_verified and (self._is_digest_due or not self.digests.read_digest()):
             with suppress(UnavailableError, OSError):
                 await self.digests.recompute_digest(inode)
                 self._is_digest_due = False
         with suppress(OSError):
             await asyncio.to_thread(self.provenance.acceptance_path.unlink)
+
+    async def _repair_keys(self) -> None:
+        with suppress(UnavailableError, OSError):
+            digests = [item.content_digest for item in (await self._peers.fetch_reports()).values()]
+            await repair_keys(self._config, self._store, [self.digests.read_digest(), *digests])
 
     async def _enter_dispute(self, comparison: Comparison, is_new: bool) -> None:
         self._condition.is_blocked = True
@@ -184,7 +204,6 @@ class Scrubber:
 
     async def wait_for_other_quorum(self, is_verified_required: bool = False) -> None:
         """Return once the other servers appear able to continue without this member."""
-        majority_count = get_majority_count(len(self._peers.servers))
         while True:
             with suppress(OSError):
                 reports = await self._peers.fetch_reports()
@@ -196,10 +215,8 @@ class Scrubber:
                         if reports[voter.name].database_state == "verified"
                         and await self._can_commit(voter)
                     ]
-                names = {voter.name for voter in voters}
-                for name in names:
-                    if sum(map(reports[name].can_reach, names)) >= majority_count:
-                        return
+                if self._peers.has_connected_majority(reports[voter.name] for voter in voters):
+                    return
             # Two damaged members that stop together must not do so again.
             await asyncio.sleep(random.uniform(0.5, 1.5) * RECHECK_SECONDS)
 

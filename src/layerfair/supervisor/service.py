@@ -43,12 +43,18 @@ from layerfair.supervisor.etcd_versions import (
     save_disk_version,
 )
 from layerfair.supervisor.file_scrub import DatabaseCheck
+from layerfair.supervisor.key_repair import (
+    get_retained_database_path,
+    repair_keys_before_snapshot,
+    retain_database,
+)
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.log_recorder import LogRecorder
 from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
 from layerfair.supervisor.position_schedule import PublicationSchedule
 from layerfair.supervisor.provenance import Provenance
-from layerfair.supervisor.quota import QuotaMaintainer
+from layerfair.supervisor.quota import QuotaMaintainer, wait_for_space
+from layerfair.supervisor.raft_connections import reset_silent_connections
 from layerfair.supervisor.rejoin import add_learner, announce_address, promote_learner
 from layerfair.supervisor.rollback_seal import seal_after_rollback
 from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
@@ -103,6 +109,8 @@ class _Supervisor:
         self._disk = LocalDisk(config)
         self._scrubber: Scrubber | None = None  # Exists while etcd runs.
         self._log_recorder: LogRecorder | None = None  # Likewise.
+        self._quota: QuotaMaintainer | None = None  # Of the latest run of etcd.
+        self._quota_stop_count = 0
         self._damage_report_count = 0
         self._damage: str | None = None  # Found by a scrub. The member's votes are still valid.
         self._has_served_damage = False
@@ -137,6 +145,7 @@ class _Supervisor:
             marked_peer_names=self._disk.marked_peer_names,
             has_reached_quorum=scrubber.has_reached_quorum if scrubber else False,
             content_digest=scrubber.digests.read_digest() if scrubber else None,
+            has_database_space=bool(scrubber and self._quota and self._quota.has_space),
         )
 
     async def record_revision(self, revision: int) -> None:
@@ -176,6 +185,11 @@ class _Supervisor:
     async def _run_member(self) -> None:
         """Start etcd once it is safe to, and return when it has exited."""
         config, address = self._config, self._config.address
+        if self._quota and (error := self._quota.stop_reason):
+            await wait_for_space(
+                config, self._peers, self._condition, error, self._quota_stop_count
+            )
+            self._quota, self._quota_stop_count = None, self._quota_stop_count + 1
         self._disk.reload_record()
         # A package upgrade can replace the executable while the server runs.
         version = await asyncio.to_thread(check_etcd, config)
@@ -211,6 +225,10 @@ class _Supervisor:
         await asyncio.to_thread(save_disk_version, config, version)
         provenance = Provenance(config)
         await asyncio.to_thread(provenance.save_changes)
+        if not (provenance.is_copy() and get_retained_database_path(config).exists()):
+            await asyncio.to_thread(retain_database, config, provenance.read_inode())
+        if fault is None:
+            await repair_keys_before_snapshot(config, self._peers, self._disk.last_entry[1])
         try:
             async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
                 await self._monitor_process(etcd.child, record, provenance)
@@ -239,16 +257,22 @@ class _Supervisor:
         )
         log_recorder = LogRecorder(store, self._disk.copies, get_etcd_directory(self._config))
         self._scrubber, self._log_recorder = scrubber, log_recorder
+        self._quota = QuotaMaintainer(
+            store, self._config, self._peers, scrubber.defragment_database
+        )
         tasks = [
             asyncio.create_task(self._maintain_member(store, record, scrubber)),
             asyncio.create_task(self._scrub_database(store, record, scrubber)),
             asyncio.create_task(scrubber.digests.run()),
             asyncio.create_task(self._scrub_files(scrubber)),
-            asyncio.create_task(QuotaMaintainer(store, self._config).run()),
+            asyncio.create_task(self._quota.run()),
             asyncio.create_task(self._poll_peers()),
             asyncio.create_task(self._announce_through_peers(record, scrubber)),
             asyncio.create_task(self._protect_old_values(store, scrubber)),
             asyncio.create_task(self._disconnect_revoked_machines(process)),
+            asyncio.create_task(
+                reset_silent_connections(self._config, self._peers, store, process.pid)
+            ),
         ]
         try:
             while process.poll() is None:
