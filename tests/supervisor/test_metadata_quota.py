@@ -155,10 +155,9 @@ async def test_servers_resume_after_their_defragmentation_and_a_restart(
     await create_snapshots(servers)  # Without one, no file can be a copy.
     c.kill()
     async with connect(a) as store:
-        await fill_database(store)
-    await wait_for_log(a, "defragmenting")
-    await wait_for_log(b, "defragmenting")
-    await write_value(a, b"2")
+        while not all("defragmenting" in server.log_path.read_text() for server in (a, b)):
+            await fill_database(store)  # A smaller file can outlast one alarm.
+            await write_value(a, b"2")
     await wait_until_recorded(a, [a, b])
     await wait_until_recorded(b, [a, b])
     assert [Provenance(server.config).is_copy() for server in (a, b)] == [False, False]
