@@ -1,6 +1,7 @@
 """A challenger is compared with its champion on the same rows, and promoted."""
 
 import json
+from dataclasses import asdict
 
 import numpy as np
 import pytest
@@ -10,7 +11,13 @@ from support.members import EVALUATION, PerturbedModel
 from support.models import add_model, connect_to_model, create_weights
 
 from layerfair import Client, Evaluation
-from layerfair.client import compare_challenger, export_release, fetch_attachments
+from layerfair.admin.promotion import find_objection
+from layerfair.client import (
+    compare_challenger,
+    export_release,
+    fetch_attachments,
+    get_requested_metric,
+)
 from layerfair.client.member import iterate_versions
 from layerfair.protocol.attachments import CARD_NAME
 from layerfair.rounds.comparisons import StoredComparison, summarize_comparisons
@@ -37,6 +44,25 @@ def test_lower_loss_is_a_gain():
     result = summarize_comparisons([create_comparison("a", None, None, (0.25, 1.0))], "accuracy")
     assert result.metric == "loss"
     assert list(vars(result.worst_decile).values()) == [1, 0.25, 1.0, 0.75, None]
+
+
+@pytest.mark.parametrize(("fallen_count", "is_harmed"), [(0, False), (2, True)])
+def test_clear_falls_of_members_above_the_worst_tenth_prevent_a_promotion(fallen_count, is_harmed):
+    scores = [(0.52, 0.5)] * 6 + [(0.6, 0.95)] * fallen_count + [(0.92, 0.9)] * 12
+    comparisons = [create_comparison(str(index), *pair) for index, pair in enumerate(scores)]
+    result = summarize_comparisons(comparisons, "accuracy")
+    counts = dict.fromkeys(("compared_member_count", "eligible_member_count"), len(scores))
+    objection = find_objection({**counts, "result": asdict(result)})
+    assert result.worst_decile.gain > 0
+    assert ("clearly worse" in (objection or "")) == is_harmed
+
+
+def test_member_with_one_row_does_not_decide_the_worst_tenth():
+    comparisons = [create_comparison(str(index), 0.85, 0.8) for index in range(9)]
+    evaluations = (StoredEvaluation("tiny", 0, 0.5, accuracy, 1) for accuracy in (0, 1))
+    comparisons.append(StoredComparison(("a", "b"), *evaluations))
+    result = summarize_comparisons(comparisons, "accuracy")
+    assert (result.worst_decile.gain, result.harm) == (pytest.approx(0.05), None)
 
 
 def attach_file(cluster, model_name, name, content):
@@ -92,6 +118,37 @@ def test_challenger_with_other_tensors_is_compared_and_promoted(cluster):
         for weights in (client.fetch_release().weights, client.fetch_model().weights):
             assert weights.keys() == create_weights().keys()
             assert all(np.array_equal(weights[name], trained.weights[name]) for name in weights)
+
+
+def test_promotion_needs_scores_of_a_quarter_of_the_champions_members(tmp_path):
+    with start_cluster(tmp_path, member_count=8, release_approval="manual") as cluster:
+        admin, (first_id, second_id, *_) = cluster.admin_kit, cluster.member_kits
+        run_command(admin, "model", "release", 0)
+        members = ["--member", first_id, "--member", second_id]
+        add_model(cluster, "pilot", "--challenges", "default", *members)
+        run_command(admin, "model", "release", 0, "--model", "pilot")
+        kits = cluster.member_kits
+        assert compare_challenger(kits[first_id], "pilot", lambda *_: Evaluation(0.5, 0.8, 100))
+        assert compare_challenger(kits[second_id], "pilot", lambda *_: Evaluation(None, None, 0))
+        assert "only 1 of 8" in run_command(admin, "models", "promote", "pilot", expected_code=1)
+
+
+def test_members_compare_again_in_a_new_primary_metric(cluster):
+    admin, kit = cluster.admin_kit, cluster.member_kits["member-001"]
+    add_model(cluster, "wide", "--challenges", "default")
+    run_command(admin, "model", "release", 0, "--model", "wide")
+
+    def evaluate_release(model_name, _):
+        auc, recall = (0.91, 0.3) if model_name == "wide" else (0.9, 0.6)
+        return Evaluation(0.5, 0.9, 1000, metrics={get_requested_metric(): recall, "auc": auc})
+
+    assert compare_challenger(kit, "wide", evaluate_release)
+    run_command(admin, "cluster", "set", "primary_metric=recall_at_alert_rate")
+    assert "no member has" in run_command(admin, "models", "promote", "wide", expected_code=1)
+    assert [compare_challenger(kit, "wide", evaluate_release) for _ in range(2)] == [True, False]
+    assert "worse by 0.3" in run_command(admin, "models", "promote", "wide", expected_code=1)
+    run_command(admin, "cluster", "set", "primary_metric=auc")
+    assert not compare_challenger(kit, "wide", evaluate_release)
 
 
 def test_model_card_and_audit_log_name_a_promotion_and_its_scores(cluster, tmp_path):

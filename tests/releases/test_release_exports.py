@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 from contextlib import ExitStack
 
 import numpy as np
@@ -13,7 +14,7 @@ from support.commands import add_credential, read_json, run_command
 from support.members import PerturbedModel
 from support.moves import finish_move, prepare_move
 from support.raw_api import RawApi
-from support.raw_releases import ReleaseDriver, start_release_cluster
+from support.raw_releases import ReleaseDriver, put_pair, start_release_cluster
 
 import layerfair.torch
 from layerfair import Evaluation
@@ -43,6 +44,30 @@ def read_export(cluster, number, directory):
 
 def list_numbers(api):
     return [release["number"] for release in api.get_json("/v1/retained-releases")["releases"]]
+
+
+def test_comparison_on_the_same_rows_omits_last_known_scores(driver, cluster, tmp_path):
+    driver.decide_candidate()
+    driver.complete_round(accuracy=0.2)
+    del driver.members[2:]
+    notice = driver.open_candidate()
+    for member in driver.members:
+        assert put_pair(member, notice, 0.9, 0.7).status == 204
+    while driver.get_status()["current"]["number"] < 2:
+        driver.complete_round()
+
+    card = read_export(cluster, 2, tmp_path / "export")[1]["README.md"].decode()
+    assert "| Release 2 | accuracy | 3 | 66.7% | 20.0% |" in card
+    assert "| Release 2, for the members that compared | accuracy | 2 | 90.0% | 90.0% |" in card
+    assert "| Release 1, on the same rows | accuracy | 2 | 70.0% | 70.0% |" in card
+    assert "The first row includes 1 last known score" in card
+    text = run_command(cluster.admin_kit, "report", "--candidate", notice.number)
+    assert set(
+        re.findall(r"[\d.]+%", text.partition("on the same rows")[2].split("Member")[0])
+    ) == {
+        "10%",
+        "70.0%",
+    }
 
 
 def test_each_release_keeps_its_weights_attachments_and_decision(driver, cluster, tmp_path):

@@ -28,7 +28,8 @@ def find_objection(comparison: dict[str, Any]) -> str | None:
         return f"only {compared} of {eligible} members have compared the releases, under a quarter"
     if (gain := result["worst_decile"]["gain"]) < 0:
         return f"the challenger's {result['metric']} is worse by {-gain:.4g} for the worst 10%"
-    return None
+    harm = result.get("harm")  # Servers of release 0.5.0 omit it.
+    return f"the challenger would lose as a candidate, because {harm}" if harm else None
 
 
 def promote_release(

@@ -334,6 +334,22 @@ def _compare_models(
     return result or _Result(False, "its scores equal the release's"), state
 
 
+def describe_harm(
+    evaluations: Mapping[str, PairedEvaluation],
+    pairs: ScorePairs,
+    outlier_limit: int,
+    primary_metric: Metric,
+) -> str | None:
+    """Return why a candidate that won by `pairs` would lose for harming members, if it would."""
+    members = record_scores({}, pairs)
+    result = _compare_scores(pairs, members, outlier_limit)
+    win = _Result(True, "", is_clear=bool(result and result.has_won and result.is_clear))
+    result, _ = _check_harm(
+        win, ReleaseState(), evaluations, [pairs], outlier_limit, primary_metric
+    )
+    return None if result.has_won else result.reason
+
+
 def _check_harm(
     win: _Result,
     state: ReleaseState,

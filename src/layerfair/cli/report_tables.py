@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Collection, Sequence
-from typing import TYPE_CHECKING
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import TYPE_CHECKING, Any
 
 import typer
 
@@ -103,12 +103,35 @@ def _print_last_known_note(headline: Headline) -> None:
 def print_candidate_report(report: CandidateReport, member_limit: int | None) -> None:
     print_release_report(report, member_limit, "Candidate")
     if release := report["release"]:
+        typer.echo("\nThe candidate, for the members that compared")
+        _print_headline(_select_evaluated(report)["headline"])
         typer.echo(f"\nRelease {report['release_number']}, on the same rows")
-        report = {**report, **release, "members": report["release_members"]}
+        report = _select_evaluated({**report, **release, "members": report["release_members"]})
         report["other_accuracies"] = report["other_scores"] = []
         _print_headline(report["headline"])
         _print_statistics(report)
         _print_members(report, member_limit)
+
+
+def _select_evaluated(report: CandidateReport) -> CandidateReport:
+    """Return `report` without the last known scores, which are of other weights."""
+
+    def select_group(groups: Any) -> Any:
+        if not (groups and groups["evaluated"]):
+            return None
+        return {**groups, "all_members": groups["evaluated"], "last_known": None}
+
+    def select_groups(groups_by_name: Mapping[Any, Any]) -> dict[Any, Any]:
+        return {name: g for name, groups in groups_by_name.items() if (g := select_group(groups))}
+
+    return {
+        **report,
+        "headline": select_group(report["headline"]),
+        "scores": select_groups(report["scores"]),
+        "metrics": select_groups(report["metrics"]),
+        "loss_summary": select_group(report["loss_summary"]),
+        "last_known_members": {},
+    }
 
 
 def _print_statistics(report: Report | ReleaseReport | CandidateReport) -> None:

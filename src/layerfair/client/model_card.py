@@ -6,6 +6,7 @@ from typing import Any
 
 from layerfair.protocol.attachments import CHECKSUMS_NAME, DECISION_NAME, MODEL_NAME, REPORT_NAME
 from layerfair.protocol.primary_metric import describe_metric, select_score
+from layerfair.protocol.report_columns import describe_last_known_scores
 
 _LIMITS = """\
 - Members measured the scores on their own held-out rows, and the servers cannot verify them. The
@@ -18,10 +19,11 @@ def _format_fraction(value: float | None) -> str:
     return "none" if value is None else f"{value:.1%}"
 
 
-def _format_scores(label: str, summary: Mapping[str, Any]) -> str:
-    if (headline := summary["headline"]) is None:
+def _format_scores(label: str, summary: Mapping[str, Any], group_name: str = "all_members") -> str:
+    headline = summary["headline"]
+    if not (group := headline and headline[group_name]):
         return f"| {label} | none | 0 | none | none | none |"
-    own, group = summary["own_result"] or {}, headline["all_members"]
+    own = summary["own_result"] or {}
     own_score = select_score(
         headline["metric"], own.get("accuracy"), own.get("balanced_accuracy"), own.get("metrics")
     )
@@ -38,8 +40,13 @@ def render_model_card(
 ) -> str:
     rows = [_format_scores(f"Release {report['number']}", report)]
     if comparison and comparison["release"]:
+        # Last known scores are of other weights, which also differ between the two releases.
+        label = f"Release {report['number']}, for the members that compared"
+        rows.append(_format_scores(label, comparison, "evaluated"))
         label = f"Release {comparison['release_number']}, on the same rows"
-        rows.append(_format_scores(label, comparison["release"]))
+        rows.append(_format_scores(label, comparison["release"], "evaluated"))
+    last_known = describe_last_known_scores(report["headline"])
+    last_known_note = f"The first row includes {last_known}.\n" if last_known else ""
     score_rows = "\n".join(rows)
     attachments = ", ".join(f"`{name}`" for name in sorted(attachment_names)) or "none"
     return f"""\
@@ -68,7 +75,7 @@ Origin: {report["origin"]}. Reason: {report["reason"]}. `{DECISION_NAME}` has th
 {score_rows}
 
 Evaluations: {report["evaluation_count"]}, of which {report["failed_evaluation_count"]} failed.
-Other members count with their last known scores. `{REPORT_NAME}` has the whole report.
+{last_known_note}`{REPORT_NAME}` has the whole report.
 
 ## Use
 

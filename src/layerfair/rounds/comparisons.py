@@ -8,9 +8,18 @@ from dataclasses import dataclass
 import numpy as np
 
 from layerfair._support.serialization import encode_json
-from layerfair.aggregation.paired_comparison import PairedEvaluation, list_score_pairs
+from layerfair.aggregation.paired_comparison import (
+    PairedEvaluation,
+    ScorePairs,
+    collect_score_pairs,
+    drop_noisy_members,
+    list_score_pairs,
+)
+from layerfair.aggregation.ranks import compute_outlier_limit
+from layerfair.aggregation.releases import describe_harm
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.metadata import Snapshot, Transaction
+from layerfair.protocol.primary_metric import DEFAULT_PRIMARY_METRIC
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation, reduce_evaluation
 from layerfair.rounds.records import StoredEvaluation, find_record, list_records
@@ -21,6 +30,8 @@ from layerfair.rounds.releases.records import Release
 class ReleasePair:
     challenger: Release
     champion: Release
+    primary_metric: str
+    """The champion's, in which members compare the two."""
 
     @property
     def digests(self) -> tuple[str, str]:
@@ -34,6 +45,18 @@ class StoredComparison:
     digests: tuple[str, str]
     challenger: StoredEvaluation
     champion: StoredEvaluation
+    primary_metric: str = DEFAULT_PRIMARY_METRIC
+    """The one that was requested. Release 0.5.0 did not store it."""
+
+    def summarize(self) -> PairedEvaluation:
+        return PairedEvaluation(self.challenger.summarize(), self.champion.summarize())
+
+    def is_current(self, releases: ReleasePair) -> bool:
+        """After a change of the primary metric, it counts only if it has scores in the new one."""
+        return self.digests == releases.digests and (
+            self.primary_metric == releases.primary_metric
+            or bool(collect_score_pairs({"": self.summarize()}, releases.primary_metric).member_ids)
+        )
 
 
 @dataclass(frozen=True)
@@ -54,10 +77,13 @@ class ComparisonResult:
     metric: str
     all_members: GroupResult
     worst_decile: GroupResult
-    """The lowest mean of both scores selects these members, since either one would bias `gain`."""
+    """The lowest mean of both scores selects these members, since either one would bias `gain`.
+    As in release decisions, the noise of members with one or two rare rows is omitted."""
     challenger_failure_count: int
     """Members with a NaN or infinite loss for the challenger, whom both groups omit."""
     champion_failure_count: int
+    harm: str | None = None
+    """Why the release rules that protect members would refuse the challenger, or None."""
 
 
 def get_comparison_key(member_id: str) -> str:
@@ -66,7 +92,7 @@ def get_comparison_key(member_id: str) -> str:
 
 def has_compared(snapshot: Snapshot, member_id: str, releases: ReleasePair) -> bool:
     stored = find_record(snapshot, get_comparison_key(member_id), StoredComparison)
-    return stored is not None and stored.digests == releases.digests
+    return stored is not None and stored.is_current(releases)
 
 
 def plan_comparison(
@@ -87,13 +113,14 @@ def plan_comparison(
         releases.digests,
         reduce_evaluation(member_id, releases.challenger.version, challenger.evaluation),
         reduce_evaluation(member_id, releases.champion.version, champion.evaluation),
+        releases.primary_metric,
     )
     return Transaction(puts={get_comparison_key(member_id): encode_json(stored)})
 
 
 def list_current_comparisons(snapshot: Snapshot, releases: ReleasePair) -> list[StoredComparison]:
     stored = list_records(snapshot, keys.COMPARISONS, StoredComparison)
-    return [item for item in stored if item.digests == releases.digests]
+    return [item for item in stored if item.is_current(releases)]
 
 
 def summarize_comparisons(
@@ -102,9 +129,7 @@ def summarize_comparisons(
     """Use the first metric that most members report for both, as release decisions do."""
     measured = [item for item in comparisons if item.challenger.sample_count]
     evaluations = {
-        item.challenger.member_id: PairedEvaluation(
-            item.challenger.summarize(), item.champion.summarize()
-        )
+        item.challenger.member_id: item.summarize()
         for item in measured
         if item.challenger.state == item.champion.state == "evaluated"
     }
@@ -113,21 +138,24 @@ def summarize_comparisons(
     pairs = all_pairs[0]
     sign = -1 if pairs.metric == "loss" else 1
 
-    def summarize_group(indexes: Sequence[int]) -> GroupResult:
-        gains, count = pairs.gains[list(indexes)].tolist(), len(indexes)
+    def summarize_group(pairs: ScorePairs, divisor: int) -> GroupResult:
+        order = np.argsort(pairs.candidate + pairs.release, kind="stable")
+        indexes = order[: math.ceil(len(order) / divisor)]
+        gains, count = pairs.gains[indexes].tolist(), len(indexes)
         return GroupResult(
             member_count=count,
-            challenger=sign * float(pairs.candidate[list(indexes)].mean()),
-            champion=sign * float(pairs.release[list(indexes)].mean()),
+            challenger=sign * float(pairs.candidate[indexes].mean()),
+            champion=sign * float(pairs.release[indexes].mean()),
             gain=statistics.fmean(gains),
             standard_error=statistics.stdev(gains) / math.sqrt(count) if count > 1 else None,
         )
 
-    order = np.argsort(pairs.candidate + pairs.release, kind="stable").tolist()
+    outlier_limit = compute_outlier_limit(len(evaluations))
     return ComparisonResult(
         pairs.metric,
-        summarize_group(order),
-        summarize_group(order[: math.ceil(len(order) / 10)]),
+        summarize_group(pairs, 1),
+        summarize_group(drop_noisy_members(pairs, outlier_limit), 10),
         sum(item.challenger.state == "failed" for item in measured),
         sum(item.champion.state == "failed" for item in measured),
+        describe_harm(evaluations, pairs, outlier_limit, primary_metric),
     )

@@ -94,8 +94,8 @@ class Comparison(BaseModel):
     champion_name: ModelName
     challenger_release: Count | None
     champion_release: Count | None
-    eligible_member_count: Count = Field(description="For both models.")
-    compared_member_count: Count
+    eligible_member_count: Count = Field(description="For the champion.")
+    compared_member_count: Count = Field(description="Those that scored both on at least one row.")
     result: ComparisonResult | None
 
 

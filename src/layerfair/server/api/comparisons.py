@@ -38,7 +38,9 @@ class _Models:
     @property
     def releases(self) -> comparisons.ReleasePair | None:
         challenger, champion = (get_releases(s).current for s in (self.challenger, self.champion))
-        return comparisons.ReleasePair(challenger, champion) if challenger and champion else None
+        if challenger is None or champion is None:
+            return None
+        return comparisons.ReleasePair(challenger, champion, get_primary_metric(self.champion))
 
 
 async def _read_models(request: web.Request, *ranges: Range | str) -> _Models:
@@ -114,8 +116,8 @@ async def get_comparison(request: web.Request) -> web.Response:
         champion_name=models.champion_name,
         challenger_release=challenger.number if challenger else None,
         champion_release=champion.number if champion else None,
-        eligible_member_count=len(member_ids),
-        compared_member_count=len(current),
+        eligible_member_count=len(champion_ids),
+        compared_member_count=sum(item.challenger.sample_count > 0 for item in current),
         result=comparisons.summarize_comparisons(current, get_primary_metric(models.champion)),
     )
     return web.json_response(body=encode_json(comparison))

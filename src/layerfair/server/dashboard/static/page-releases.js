@@ -23,7 +23,10 @@ const ORIGIN_BADGES = {
 
 const createHeader = (label, className) => createElement("th", { class: className }, label);
 
-/** Returns a [label, getValue] for each statistic of `measure`. `getValue` takes a summary. */
+/**
+ * Returns a [label, getValue] for each statistic of `measure`. `getValue` takes a summary.
+ * Last known scores are of other weights, so only the members that compared count.
+ */
 function listStatistics(measure, isMember) {
   const fields = measure.isFraction
     ? { worst_decile: "Worst 10%", mean: "Mean" }
@@ -31,7 +34,7 @@ function listStatistics(measure, isMember) {
   return [
     ...Object.entries(fields).map(([field, label]) => [
       label,
-      (summary) => measure.getGroups(summary)?.all_members[field],
+      (summary) => measure.getGroups(summary)?.evaluated?.[field],
     ]),
     ...(isMember ? [["You", (summary) => measure.getValue(summary.own_result ?? {})]] : []),
   ];
@@ -67,7 +70,6 @@ function renderComparison(candidate, isMember) {
     `${formatCount(candidate.evaluation_count, "member")} evaluated it`,
     releaseNumber !== null && ` and release ${releaseNumber} on the same rows`,
     `, and ${formatNumber(candidate.missing_count)} did not.`,
-    createLastKnownNote(candidate),
   );
   getElement("missing-members").hidden = candidate.visibility !== "named" || !missingIds.length;
   updateChildren(getElement("missing-member-names"), listNames(missingIds));
