@@ -1,8 +1,15 @@
-"""A retirement ends the downloads of the latest version on every server at once."""
+"""A retirement ends the downloads of the latest version on every server, and its replacement."""
 
+import pytest
 from support.cluster import start_cluster
+from support.commands import run_command
 from support.models import add_model, connect_to_model
 from support.raw_api import RawApi
+
+from layerfair.admin import promotion
+from layerfair.admin.model_upload import upload_model
+from layerfair.admin.session import open_session
+from layerfair.errors import LayerfairError
 
 
 def test_download_that_writes_nothing_is_refused_after_a_retirement(tmp_path):
@@ -23,3 +30,36 @@ def test_download_that_writes_nothing_is_refused_after_a_retirement(tmp_path):
             with member.start_request(*request, b"") as connection:
                 statuses[name] = int(connection.makefile("rb").readline().split()[1])
     assert statuses == dict.fromkeys(requests, 410)
+
+
+def publish_uncommitted_version(cluster):
+    """Add the model "ach", whose version 2 awaits an evaluation. Return its version 1."""
+    add_model(cluster, "ach")
+    member = connect_to_model(cluster, "ach")[0]
+    committed = member.complete_round()
+    assert member.put_update("late", committed, committed.create_delta(1)).status == 200
+    assert member.fetch_model(committed.version).version == 2
+    return committed
+
+
+def test_export_of_a_retired_model_skips_the_version_with_rejected_updates(tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.1) as cluster:
+        kit, committed = cluster.admin_kit, publish_uncommitted_version(cluster)
+        run_command(kit, "models", "retire", "ach")
+        options = ("--model", "ach", "--force", "--output", tmp_path / "final.safetensors")
+        assert committed.digest in run_command(kit, "model", "export", *options)
+        assert "were then rejected" in run_command(kit, "model", "export", 2, *options)
+        assert "aborted" in run_command(kit, "model", "list", "--model", "ach")
+
+
+def test_wait_for_a_replacement_ends_once_the_model_is_retired(tmp_path, monkeypatch):
+    monkeypatch.setattr(promotion, "_PROGRESS_SECONDS", 0)
+    with start_cluster(tmp_path, round_seconds=0.1, evaluation_timeout=600) as cluster:
+        publish_uncommitted_version(cluster)
+        with open_session(cluster.admin_kit, 60, model_name="ach") as session:
+            version = upload_model(session, cluster.directory / "ach.safetensors", {})[
+                "new_version"
+            ]
+            run_command(cluster.admin_kit, "models", "retire", "ach")
+            with pytest.raises(LayerfairError, match="has been retired"):
+                promotion.wait_for_version(session, version, pytest.fail)

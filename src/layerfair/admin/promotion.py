@@ -11,6 +11,7 @@ from layerfair.admin.session import AdminSession
 from layerfair.client.attachments import download_attachments
 from layerfair.client.file_download import download_file
 from layerfair.errors import ConfigurationError, LayerfairError
+from layerfair.protocol.models import MODELS_PATH
 from layerfair.tensors.model_file import save_missing_metadata
 
 _POLL_SECONDS = 0.1
@@ -77,12 +78,20 @@ def _copy_attachments(challenger: AdminSession, champion: AdminSession, version:
             champion.transport.send_change("PUT", target, content)
 
 
+def _refuse_retired_model(session: AdminSession, version: int) -> None:
+    name = session.transport.model_name
+    states = {model["name"]: model["state"] for model in session.get(MODELS_PATH)["models"]}
+    if states[name] == "retired":
+        raise LayerfairError(f"model {name} has been retired, so version {version} is cancelled")
+
+
 def wait_for_version(session: AdminSession, version: int, on_wait: Callable[[str], None]) -> None:
-    """Return once the replacement in `version` can be downloaded."""
+    """Return once the replacement in `version` can be downloaded. Only a retirement cancels it."""
     printed_at = time.monotonic()
     while (status := session.get("/v1/status"))["published_version"] < version:
         time.sleep(_POLL_SECONDS)
         if time.monotonic() - printed_at > _PROGRESS_SECONDS:
+            _refuse_retired_model(session, version)
             on_wait(f"Waiting: {status['waiting_reason']}.")
             printed_at = time.monotonic()
     # The server answers this only after it has loaded the new schema.

@@ -10,7 +10,7 @@ from layerfair.errors import RequestError
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.attachments import Attachment, select_digests, validate_attachment_name
 from layerfair.rounds import keys
-from layerfair.rounds.records import OpenRound, Published, find_record, get_record, get_revisions
+from layerfair.rounds.records import Published, find_record, get_record, get_revisions
 from layerfair.rounds.releases.records import RETAINED_RANGES, list_retained_releases
 
 _COMPARED_KEYS = (keys.ATTACHMENTS, keys.PUBLISHED, keys.RELEASES)
@@ -22,8 +22,10 @@ def list_revisions(snapshot: Snapshot) -> list[Attachment]:
 
 def _choose_first_version(snapshot: Snapshot) -> int:
     """Return the next version, or a model's untrained first one. No release's files ever change."""
-    version = get_record(snapshot, keys.PUBLISHED, Published).version
-    is_untrained = version == get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
+    published = get_record(snapshot, keys.PUBLISHED, Published)
+    version = published.version
+    # A restore of a backup renumbers a version. Only training makes a range longer.
+    is_untrained = all(len(item) == 1 for item in published.lineage.list_ancestor_ranges(version))
     is_released = any(release.version == version for release in list_retained_releases(snapshot))
     return version if is_untrained and not is_released else version + 1
 
@@ -64,6 +66,6 @@ def change_attachment(name: str, content: bytes | None) -> Action:
         return Change(transaction, details) if puts else None
 
     content_range = Range(content_key, keys_only=True)
-    ranges = (keys.ATTACHMENTS, keys.PUBLISHED, keys.OPEN_ROUND, *RETAINED_RANGES, content_range)
+    ranges = (keys.ATTACHMENTS, keys.PUBLISHED, *RETAINED_RANGES, content_range)
     action_name = "attachment.add" if digest else "attachment.remove"
     return Action(action_name, [name, digest], ranges, plan_change)

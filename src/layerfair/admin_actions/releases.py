@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from layerfair.admin_actions.audit import Action, Change
-from layerfair.admin_actions.round_control import get_retained_version
+from layerfair.admin_actions.round_control import VersionChangedError, get_retained_version
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
@@ -18,6 +18,9 @@ from layerfair.rounds.releases.transitions import (
     ReleaseChange,
     check_candidate_scores,
 )
+
+VersionScores = tuple[Sequence[StoredEvaluation], LastKnown]
+"""A version's evaluations, and the last known scores of its report."""
 
 
 def _describe_release(release: Release) -> dict[str, object]:
@@ -42,12 +45,11 @@ def _describe_promotion(promotion: Mapping[str, Any]) -> str:
 
 def release_version(
     version: int,
-    evaluations: Sequence[StoredEvaluation],
-    earlier_scores: LastKnown,
+    scores: VersionScores | None,
     last_known: LastKnownByVersion,
     promotion: Mapping[str, Any] | None = None,
 ) -> Action:
-    """Release `version`, with a report of its `evaluations` and the others' `earlier_scores`.
+    """Release `version`, with a report of its `scores`, which are None if it was not retained.
 
     Retention deletes the key that this compares, so a released model is never collected.
     """
@@ -61,6 +63,9 @@ def release_version(
         change = ReleaseChange(snapshot, time.time(), last_known)
         retained = get_retained_version(snapshot, version)
         refuse_aborted_version(retained)
+        if scores is None:
+            raise VersionChangedError(version)
+        evaluations, earlier_scores = scores
         release = change.add_release(retained, evaluations, "administrator", reason, earlier_scores)
         comparison = Transaction(get_revisions(snapshot, version_key))
         details = _describe_release(release) | promotion_details

@@ -33,6 +33,10 @@ from layerfair.rounds.releases.transitions import (
 )
 
 
+class VersionChangedError(Exception):
+    """A version has been published or has expired since the caller read it. It must retry."""
+
+
 def _check_names(patch: dict[str, Any]) -> None:
     if unknown := patch.keys() - LiveSettings.model_fields.keys():
         raise RequestError(

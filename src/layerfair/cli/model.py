@@ -85,7 +85,11 @@ def _find_version(session: "AdminSession", version: int | None, is_best: bool) -
             "--best needs a release, or a recent version that is committed and evaluated"
         )
     retained = {entry["version"]: entry for entry in versions}
-    version = max(retained) if version is None else version
+    aborted_versions = {entry["version"] for entry in versions if entry.get("is_aborted")}
+    if version is None:
+        version = max(retained.keys() - aborted_versions or retained)
+    if version in aborted_versions:
+        typer.echo(f"Warning: version {version} includes updates that were then rejected.")
     if version not in retained:
         raise ConfigurationError(
             f"version {version} is not retained; the latest is {max(retained)}, "

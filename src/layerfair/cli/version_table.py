@@ -43,6 +43,8 @@ def print_versions(
     versions: Sequence[dict[str, Any]], discarded_ranges: Sequence[tuple[int, int]]
 ) -> None:
     def describe_rank(version: dict[str, Any]) -> str:
+        if version.get("is_aborted"):  # Servers of release 0.5.0 omit it.
+            return "aborted"
         if any(first <= version["version"] <= last for first, last in discarded_ranges):
             return "discarded"
         return "yes" if version["is_best"] else ""

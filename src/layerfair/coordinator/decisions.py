@@ -15,6 +15,7 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.members import MEMBER_COUNT_RANGES, count_members
 from layerfair.rounds.records import RetainedVersion, get_revisions, list_records
+from layerfair.rounds.releases.evaluations import stop_evaluations
 from layerfair.rounds.releases.transitions import CHANGE_RANGES, ReleaseChange, plan_decision
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.state import RoundStateReader
@@ -31,6 +32,8 @@ class CandidateDecider:
     reader: RoundStateReader
     lookup: RoundLookup
     _checked_version: int | None = None
+    _conflicted_number: int | None = None
+    """The `next_candidate_number` when a decision last failed to commit."""
 
     async def decide_candidate(self) -> NextWork:
         """Try after a publication, or once all members have evaluated. Then wait for a change."""
@@ -71,6 +74,9 @@ class CandidateDecider:
         if change.releases.restore_round == state.open_round.number:
             revisions |= get_revisions(state_snapshot, keys.OPEN_ROUND)
         if not await self.term.commit(transaction.merge(Transaction(revisions))):
+            if self._conflicted_number == (number := change.releases.next_candidate_number):
+                await stop_evaluations(self.term.metadata)
+            self._conflicted_number = number
             return False
         if closed := change.releases.last_candidate:
             logger.info("candidate %d: %s, as %s", closed.number, closed.outcome, closed.reason)

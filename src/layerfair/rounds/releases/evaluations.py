@@ -1,6 +1,7 @@
 """Announce the open candidate to a member, and record its evaluations of it and of the release."""
 
 import zlib
+from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.errors import InvalidUpdateError, RequestError
@@ -43,6 +44,7 @@ def find_notice(snapshot: Snapshot, member_id: str | None) -> CandidateNotice | 
     candidate = get_releases(snapshot).open_candidate
     if (
         candidate is None
+        or candidate.is_closing
         or member_id is None
         or snapshot.get(_get_pair_key(member_id))
         or candidate.is_discarded(get_record(snapshot, keys.PUBLISHED, Published))
@@ -62,6 +64,20 @@ def get_open_candidate(releases: Releases, number: int) -> Candidate:
     if not 1 <= number < releases.next_candidate_number:
         raise RequestError("not_found", f"candidate {number} does not exist")
     raise RequestError("evaluation_window_closed", f"candidate {number} has been closed")
+
+
+async def stop_evaluations(metadata: MetadataStore) -> None:
+    """Refuse further evaluations of the open candidate, after one has prevented its closure.
+
+    With thousands of members, planning the closure takes longer than the gaps between evaluations.
+    If the caller then fails, the candidate is decided as usual, with the evaluations that it has.
+    """
+    snapshot = await metadata.read(keys.RELEASES)
+    releases = get_releases(snapshot)
+    if (candidate := releases.open_candidate) and not candidate.is_closing:
+        releases = replace(releases, open_candidate=replace(candidate, is_closing=True))
+        puts = {keys.RELEASES: encode_json(releases)}
+        await metadata.commit(Transaction(get_revisions(snapshot, keys.RELEASES), puts))
 
 
 def _check_and_reduce(
@@ -93,6 +109,8 @@ async def record_pair(
         if results and any(pair.candidate.member_id == member_id for pair in results.pairs):
             return
         candidate = get_open_candidate(get_releases(snapshot), number)
+        if candidate.is_closing and not snapshot.get(pair_key):
+            raise RequestError("evaluation_window_closed", f"candidate {number} has been closed")
         pair, puts = (
             EvaluationPair(_check_and_reduce("candidate", of_candidate, candidate), None),
             {},

@@ -67,6 +67,8 @@ class Candidate:
     decided_at: float | None = None
     is_single_version: Annotated[bool, Field(exclude_if=not_)] = False
     """Unused. Records of format version 4 have it."""
+    is_closing: Annotated[bool, Field(exclude_if=not_)] = False
+    """Whether it is open, but accepts no further evaluations. See `stop_evaluations`."""
 
     def is_discarded(self, published: Published) -> bool:
         """Return whether a restore or a model replacement has discarded `version`."""

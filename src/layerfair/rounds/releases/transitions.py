@@ -143,7 +143,9 @@ class ReleaseChange:
         """Freeze the report of the open candidate, if there is one."""
         if (candidate := self.releases.open_candidate) is None:
             return
-        candidate = replace(candidate, outcome=outcome, reason=reason, decided_at=self.now)
+        candidate = replace(
+            candidate, outcome=outcome, reason=reason, decided_at=self.now, is_closing=False
+        )
         key = keys.build_key(keys.CANDIDATE_RESULTS, candidate.number)
         results = collect_results(self.snapshot, candidate)
         last_known = self._select_last_known(

@@ -2,9 +2,10 @@
 
 import re
 import uuid
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
-from functools import partial
+from dataclasses import replace
+from itertools import count
 from operator import attrgetter
 from typing import Any, TypeVar
 
@@ -21,17 +22,18 @@ from layerfair.admin_actions.audit import (
     read_request_entry,
 )
 from layerfair.admin_actions.member_settings import change_member_settings
-from layerfair.admin_actions.releases import release_candidate, release_version
+from layerfair.admin_actions.releases import VersionScores, release_candidate, release_version
+from layerfair.admin_actions.round_control import VersionChangedError
 from layerfair.admin_actions.server_changes import allocate_generation
 from layerfair.archive.last_known_lookup import read_candidate_scores, read_last_known
 from layerfair.backup.access_list import list_model_access
 from layerfair.config import SERIAL_PATTERN, parse_settings
 from layerfair.errors import RequestError
-from layerfair.metadata import Transaction
+from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential, list_named_credentials
 from layerfair.rounds.erasures import ERASED_HASH_RANGE, list_erased_hashes
-from layerfair.rounds.last_known import LastKnown, LastKnownByVersion
+from layerfair.rounds.last_known import LastKnownByVersion
 from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.ranking import list_recent_versions
 from layerfair.rounds.records import (
@@ -40,7 +42,6 @@ from layerfair.rounds.records import (
     Published,
     RetainedVersion,
     RoundRecord,
-    StoredEvaluation,
     find_record,
     get_configured_settings,
     get_overrides,
@@ -49,6 +50,7 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.rounds.refusals import list_refusals
+from layerfair.rounds.releases.evaluations import stop_evaluations
 from layerfair.rounds.releases.records import Release, get_releases
 from layerfair.rounds.releases.transitions import CandidateChangedError
 from layerfair.rounds.served_versions import ModelSelection
@@ -107,14 +109,36 @@ async def _apply_model_action(request: web.Request, action: Action) -> web.Respo
     return web.Response(status=204)
 
 
-async def _apply_release_action(
-    context: ModelContext, create_action: Callable[[LastKnownByVersion], Action], origin: Origin
+class _ConflictError(Exception):
+    """An action's transaction has failed its comparisons."""
+
+
+def _limit_attempts(action: Action) -> Action:
+    """Return `action`, which raises _ConflictError instead of being planned a second time."""
+    attempt_indexes = count()
+
+    def plan_change(snapshot: Snapshot) -> Change | None:
+        if next(attempt_indexes):
+            raise _ConflictError
+        return action.plan(snapshot)
+
+    return replace(action, plan=plan_change)
+
+
+async def apply_release_action(
+    context: ModelContext,
+    create_action: Callable[[LastKnownByVersion], Awaitable[Action]],
+    origin: Origin,
 ) -> None:
     """Apply an action that withdraws the open candidate, with the scores for its report."""
     while True:
-        action = create_action(await read_candidate_scores(context.lookup, context.node.network))
-        with suppress(CandidateChangedError):
-            return await apply_action(context.metadata, action, origin)
+        last_known = await read_candidate_scores(context.lookup, context.node.network)
+        action = await create_action(last_known)
+        try:
+            with suppress(CandidateChangedError, VersionChangedError):
+                return await apply_action(context.metadata, _limit_attempts(action), origin)
+        except _ConflictError:
+            await stop_evaluations(context.metadata)
 
 
 def _get_version(request: web.Request) -> int:
@@ -277,6 +301,7 @@ async def read_versions(context: ModelContext) -> list[documents.ListedVersion]:
             size_bytes=retained.model.reference.size,
             published_at=retained.published_at,
             is_pinned=retained.is_pinned,
+            is_aborted=retained.is_aborted,
             is_best=retained.version == best.version,
             is_better_than_release=retained.version == best.version and best.is_better_than_release,
             release_number=release.number
@@ -308,23 +333,17 @@ async def _read_retained_version(context: ModelContext, version: int) -> Retaine
     return round_control.get_retained_version(snapshot, version)
 
 
-async def _read_scores(
-    context: ModelContext, version: int
-) -> tuple[tuple[StoredEvaluation, ...], LastKnown]:
-    """Return the evaluations of `version`, and the last known scores of its report.
-
-    Return none for a version that is not retained, so that a retry finds its first attempt.
-    """
+async def _read_scores(context: ModelContext, version: int) -> VersionScores | None:
+    """Return None for a version that is not retained, so that a retry finds its first attempt."""
     try:
         await _read_retained_version(context, version)
     except RequestError:
-        return (), {}
+        return None
     if version == 0:
         return await context.lookup.list_evaluations(context.node.network, 0), {}
-    if (
-        source := await context.lookup.read_round_without_index(context.node.network, version)
-    ) is None:
-        return (), {}
+    source = await context.lookup.read_round_without_index(context.node.network, version)
+    if source is None:  # Damaged disks have lost the round.
+        return (), await read_last_known(context.lookup, context.node.network, version)
     if commitment := source.record.commitment:
         return source.evaluations, commitment.last_known
     return source.evaluations, await read_last_known(context.lookup, context.node.network, version)
@@ -351,18 +370,20 @@ async def add_release(request: web.Request) -> web.Response:
         get_model_context(request),
         await read_document(request, documents.ReleaseRequest),
     )
-    if body.version is not None and body.candidate is None:
-        scores = await _read_scores(context, body.version)
-        promotion = body.promotion.model_dump() if body.promotion else None
-        create_action = partial(release_version, body.version, *scores, promotion=promotion)
-    elif body.candidate is not None and body.version is None and body.promotion is None:
-        create_action = partial(release_candidate, body.candidate)
-    else:
+    if (body.version is None) == (body.candidate is None) or (body.candidate and body.promotion):
         raise RequestError(
             "invalid_request",
             "the body needs either version or candidate, and promotion needs version",
         )
-    await _apply_release_action(context, create_action, origin := parse_origin(request))
+
+    async def create_action(last_known: LastKnownByVersion) -> Action:
+        if body.version is None:
+            return release_candidate(body.candidate or 0, last_known)
+        scores = await _read_scores(context, body.version)
+        promotion = body.promotion.model_dump() if body.promotion else None
+        return release_version(body.version, scores, last_known, promotion)
+
+    await apply_release_action(context, create_action, origin := parse_origin(request))
     return web.json_response(
         (await read_request_entry(context.metadata, origin.request_id)).details
     )
@@ -391,8 +412,11 @@ async def request_rollback(request: web.Request) -> web.Response:
             "invalid_request", "request_id is required, so that a retry does not roll back twice"
         )
     body = await read_document(request, documents.Rollback)
-    create_action = partial(round_control.request_rollback, body.version)
-    await _apply_release_action(get_model_context(request), create_action, parse_origin(request))
+
+    async def create_action(last_known: LastKnownByVersion) -> Action:
+        return round_control.request_rollback(body.version, last_known)
+
+    await apply_release_action(get_model_context(request), create_action, parse_origin(request))
     return web.Response(status=204)
 
 

@@ -150,6 +150,7 @@ class ListedVersion(BaseModel):
     size_bytes: Count
     published_at: Timestamp
     is_pinned: bool
+    is_aborted: bool = Field(description="Whether it includes updates that were then rejected.")
     is_best: bool
     is_better_than_release: bool
     release_number: Count | None
