@@ -11,7 +11,9 @@ from support.members import EVALUATION, PerturbedModel
 from support.models import add_model, connect_to_model, create_weights
 
 from layerfair import Client, Evaluation
+from layerfair.admin.model_upload import upload_model
 from layerfair.admin.promotion import find_objection
+from layerfair.admin.session import open_session
 from layerfair.client import (
     compare_challenger,
     export_release,
@@ -149,6 +151,24 @@ def test_members_compare_again_in_a_new_primary_metric(cluster):
     assert "worse by 0.3" in run_command(admin, "models", "promote", "wide", expected_code=1)
     run_command(admin, "cluster", "set", "primary_metric=auc")
     assert not compare_challenger(kit, "wide", evaluate_release)
+
+
+def test_refused_promotion_leaves_the_champions_attachments(cluster):
+    admin, member = cluster.admin_kit, connect_to_model(cluster, "default")[0]
+    add_model(cluster, "wide", "--challenges", "default")
+    attach_file(cluster, "wide", "new.json", b"2")
+    run_command(admin, "model", "release", 0, "--model", "wide")
+    # This replacement stays pending, because nobody evaluates version 1.
+    run_command(admin, "cluster", "set", "evaluation_timeout=600")
+    base = member.fetch_model()
+    assert member.put_update("first", base, base.create_delta(1)).status == 200
+    member.fetch_model(base.version)
+    with open_session(admin, 60) as session:
+        upload_model(session, cluster.directory / "wide.safetensors", {})
+
+    error = run_command(admin, "models", "promote", "wide", "--force", expected_code=1)
+    assert "is about to replace the model" in error
+    assert fetch_attachments(admin) == {"old.json": b"1"}
 
 
 def test_model_card_and_audit_log_name_a_promotion_and_its_scores(cluster, tmp_path):

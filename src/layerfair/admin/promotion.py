@@ -8,7 +8,6 @@ from typing import Any
 
 from layerfair.admin.model_upload import upload_model
 from layerfair.admin.session import AdminSession
-from layerfair.client.attachments import download_attachments
 from layerfair.client.file_download import download_file
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.models import MODELS_PATH
@@ -60,22 +59,12 @@ def promote_release(
             raise LayerfairError(f"received SHA-256 {digest}, expected {release['digest']}")
         metadata = challenger.get(f"/v1/admin/versions/{release['version']}/schema")["metadata"]
         save_missing_metadata(path, digest, metadata, is_replaced=True)
-        _copy_attachments(challenger, champion, release["version"])
-        version = upload_model(champion, path, {"buffers": [], "frozen": []})["new_version"]
+        source = {"model_name": promotion["challenger_name"], "version": release["version"]}
+        options = {"buffers": [], "frozen": [], "attachments": source}
+        version = upload_model(champion, path, options)["new_version"]
     wait_for_version(champion, version, on_wait)
     body = {"version": version, "promotion": promotion}
     return dict(champion.apply("POST", "/v1/admin/releases", body))
-
-
-def _copy_attachments(challenger: AdminSession, champion: AdminSession, version: int) -> None:
-    """This precedes the replacement, so that its version never has the champion's files."""
-    files = download_attachments(challenger.transport, version)
-    for name in download_attachments(champion.transport).keys() - files.keys():
-        champion.apply("DELETE", f"/v1/admin/attachments/{name}")
-    for name, content in files.items():
-        with champion.start_action() as request_id:
-            target = f"/v1/admin/attachments/{name}?request_id={request_id}"
-            champion.transport.send_change("PUT", target, content)
 
 
 def _refuse_retired_model(session: AdminSession, version: int) -> None:

@@ -3,11 +3,12 @@
 import base64
 import hashlib
 import time
+from dataclasses import dataclass
 
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
 from layerfair.errors import RequestError
-from layerfair.metadata import Range, Snapshot, Transaction
+from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
 from layerfair.protocol.attachments import Attachment, select_digests, validate_attachment_name
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, find_record, get_record, get_revisions
@@ -18,6 +19,38 @@ _COMPARED_KEYS = (keys.ATTACHMENTS, keys.PUBLISHED, keys.RELEASES)
 
 def list_revisions(snapshot: Snapshot) -> list[Attachment]:
     return find_record(snapshot, keys.ATTACHMENTS, list[Attachment]) or []
+
+
+@dataclass(frozen=True)
+class AttachmentCopy:
+    """The files of one version, for another model. `contents` has their keys and values."""
+
+    revisions: list[Attachment]
+    contents: dict[str, bytes]
+
+    def plan_writes(self, current: list[Attachment], first_version: int) -> dict[str, bytes]:
+        """Return the puts that follow `current` by exactly these files, from `first_version` on."""
+        now, copies = time.time(), {item["name"]: item for item in self.revisions}
+        added: list[Attachment] = [
+            {**item, "first_version": first_version, "attached_at": now} for item in self.revisions
+        ]
+        removed = [
+            Attachment(
+                name=name, digest=None, size_bytes=0, first_version=first_version, attached_at=now
+            )
+            for name in select_digests(current)
+            if name not in copies
+        ]
+        return {keys.ATTACHMENTS: encode_json([*current, *removed, *added]), **self.contents}
+
+
+async def read_attachments(metadata: MetadataStore, version: int) -> AttachmentCopy:
+    revisions = list_revisions(await metadata.read(keys.ATTACHMENTS))
+    latest = {item["name"]: item for item in revisions if item["first_version"] <= version}
+    revisions = [item for item in latest.values() if item["digest"]]
+    content_keys = [keys.build_key(keys.ATTACHMENT_CONTENTS, str(r["digest"])) for r in revisions]
+    entries = (await metadata.read(*content_keys)).list(keys.ATTACHMENT_CONTENTS)
+    return AttachmentCopy(revisions, {entry.key: entry.value for entry in entries})
 
 
 def _choose_first_version(snapshot: Snapshot) -> int:

@@ -6,10 +6,16 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from layerfair._support.serialization import encode_json
+from layerfair.admin_actions.attachments import AttachmentCopy, list_revisions
 from layerfair.admin_actions.audit import Action, Change
-from layerfair.admin_actions.round_control import refuse_during_replacement, set_pinned
+from layerfair.admin_actions.round_control import (
+    VersionChangedError,
+    refuse_during_replacement,
+    set_pinned,
+)
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot, Transaction
+from layerfair.protocol.attachments import select_digests
 from layerfair.rounds import keys
 from layerfair.rounds.last_known import LastKnownByVersion
 from layerfair.rounds.records import OpenRound, Replacement, get_record, get_revisions
@@ -30,8 +36,10 @@ from layerfair.tensors.model_file import (
 )
 
 
-class VersionExpiredError(Exception):
-    """The version to pin is no longer retained. The caller can retry with another."""
+@dataclass(frozen=True)
+class AttachmentSource:
+    model_name: str
+    version: int
 
 
 @dataclass(frozen=True)
@@ -41,6 +49,8 @@ class ModelOptions:
     layers: dict[str, list[str]] | None = None
     buffers: list[str] | None = None
     frozen: list[str] | None = None
+    attachments: AttachmentSource | None = None
+    """The version whose files replace the model's, in the same transaction."""
 
 
 def import_replacement(
@@ -78,13 +88,14 @@ def request_replacement(
     intent: Intent,
     best_version: int | None,
     last_known: LastKnownByVersion,
+    attachments: AttachmentCopy | None = None,
 ) -> Action:
     """Make the open round close at once and publish `model`, which `intent` has made durable.
 
     This pins `best_version`, which retention would otherwise delete once it no longer competes.
     """
     pin = None if best_version is None else set_pinned(best_version, True)
-    compared_keys = (keys.REPLACEMENT, keys.ROLLBACK, keys.OPEN_ROUND)
+    compared_keys = (keys.REPLACEMENT, keys.ROLLBACK, keys.OPEN_ROUND, keys.ATTACHMENTS)
 
     def plan_change(snapshot: Snapshot) -> Change:
         refuse_during_replacement(snapshot)
@@ -95,7 +106,7 @@ def request_replacement(
         if best_version is not None and not snapshot.get(
             keys.build_key(keys.VERSIONS, best_version)
         ):
-            raise VersionExpiredError(best_version)
+            raise VersionChangedError(best_version)
         version, now = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number, time.time()
         puts = {
             keys.REPLACEMENT: encode_json(Replacement(version, model, now)),
@@ -105,13 +116,16 @@ def request_replacement(
         if pin and (pinning := pin.plan(snapshot)):
             revisions |= pinning.transaction.expected_revisions
             puts |= pinning.transaction.puts
-        details = {
+        details: dict[str, object] = {
             "new_version": version,
             "digest": model.digest,
             "tensor_count": len(schema.tensors),
             "frozen_tensor_count": sum(tensor.is_frozen for tensor in schema.tensors),
             "trainable_layer_count": sum(not layer.is_buffer for layer in schema.layers),
         }
+        if attachments:
+            puts |= attachments.plan_writes(list_revisions(snapshot), version)
+            details["attachment_digests"] = select_digests(attachments.revisions)
         check_candidate_scores(snapshot, last_known)
         change = ReleaseChange(snapshot, now, last_known)
         change.close_candidate("withdrawn", "an administrator replaced the model")

@@ -3,7 +3,7 @@
 import asyncio
 import tempfile
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from dataclasses import asdict
 from pathlib import Path
 from typing import NamedTuple
@@ -13,25 +13,24 @@ from aiohttp import web
 
 from layerfair._support.memory import create_memory_file
 from layerfair._support.serialization import decode_json
-from layerfair.admin_actions.audit import Origin, apply_action, read_request_entry
+from layerfair.admin_actions.attachments import AttachmentCopy, read_attachments
+from layerfair.admin_actions.audit import Action, Origin, read_request_entry
 from layerfair.admin_actions.model_replacement import (
     ModelOptions,
-    VersionExpiredError,
     import_replacement,
     request_replacement,
 )
-from layerfair.archive.last_known_lookup import read_candidate_scores
 from layerfair.backup.manifest import compute_file_digest
 from layerfair.compute.disk_reserve import estimate_reserved_bytes, get_reserved_bytes
 from layerfair.errors import RequestError
-from layerfair.protocol.models import OPTIONS_SIZE_HEADER
+from layerfair.protocol.models import OPTIONS_SIZE_HEADER, check_model_name
 from layerfair.rounds import keys
+from layerfair.rounds.last_known import LastKnownByVersion
 from layerfair.rounds.records import Published, get_record
-from layerfair.rounds.releases.transitions import CandidateChangedError
 from layerfair.server.api.access import get_origin
-from layerfair.server.api.admin import parse_token, read_versions
+from layerfair.server.api.admin import apply_release_action, parse_token, read_versions
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, MAX_MEMBER_LIST_BYTES, parse_integer
-from layerfair.server.api.served_model import get_model_context
+from layerfair.server.api.served_model import SERVED_MODELS, get_model_context
 from layerfair.server.model_context import ModelContext
 from layerfair.server.node import NODE
 from layerfair.server.spool import Spool
@@ -72,12 +71,17 @@ async def replace_model(request: web.Request) -> web.Response:
     except ValueError:
         raise RequestError(
             "invalid_request",
-            f"{OPTIONS_HEADER} must be a JSON object with any of layers, buffers and frozen",
+            f"{OPTIONS_HEADER} must be a JSON object with any of layers, buffers, frozen and "
+            "attachments",
         ) from None
+    attachments = None
+    if source := options.attachments:
+        served = await request.app[SERVED_MODELS].read_model(check_model_name(source.model_name))
+        attachments = await read_attachments(served.context.metadata, source.version)
     # A smaller model may be the way out of a disk that is too small for the current one.
     estimate = estimate_reserved_bytes(context.node.config, request.content_length or 0)
     async with receive_model_file(request, min(context.node.reserved_bytes, estimate)) as upload:
-        await _store_model(context, *upload, options, origin)
+        await _store_model(context, *upload, options, attachments, origin)
     return web.json_response(
         (await read_request_entry(context.metadata, origin.request_id)).details
     )
@@ -116,6 +120,7 @@ async def _store_model(
     path: Path,
     spool: Spool,
     options: ModelOptions,
+    attachments: AttachmentCopy | None,
     origin: Origin,
 ) -> None:
     published = get_record(await context.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
@@ -137,11 +142,12 @@ async def _store_model(
         )
         await write_object(context.node.network, model.reference, source, reserved_bytes)
         arguments = [upload_digest, asdict(options)]
-        while True:
-            best_version = next(
-                (v.version for v in await read_versions(context) if v.is_best), None
+
+        async def create_action(last_known: LastKnownByVersion) -> Action:
+            versions = await read_versions(context)
+            best_version = next((entry.version for entry in versions if entry.is_best), None)
+            return request_replacement(
+                arguments, model, schema, intent, best_version, last_known, attachments
             )
-            last_known = await read_candidate_scores(context.lookup, context.node.network)
-            action = request_replacement(arguments, model, schema, intent, best_version, last_known)
-            with suppress(VersionExpiredError, CandidateChangedError):
-                return await apply_action(context.metadata, action, origin)
+
+        await apply_release_action(context, create_action, origin)

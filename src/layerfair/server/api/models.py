@@ -6,17 +6,15 @@ import time
 import numpy as np
 from aiohttp import web
 
-from layerfair._support.serialization import encode_json
 from layerfair.admin_actions import models
-from layerfair.admin_actions.attachments import list_revisions
+from layerfair.admin_actions.attachments import read_attachments
 from layerfair.admin_actions.audit import Action, Origin, apply_action, read_request_entry
 from layerfair.admin_actions.round_control import get_retained_version
 from layerfair.backup.manifest import compute_file_digest
 from layerfair.config import parse_settings
 from layerfair.coordinator.backup_holds import hold_objects
 from layerfair.errors import RequestError, UnavailableError
-from layerfair.metadata import MetadataStore, Snapshot
-from layerfair.protocol.attachments import Attachment
+from layerfair.metadata import Snapshot
 from layerfair.protocol.models import DEFAULT_MODEL, MODELS_PATH, check_model_name
 from layerfair.rounds import keys
 from layerfair.rounds.aborts import has_uncommitted_updates
@@ -173,20 +171,8 @@ async def _read_source(
         options.settings,
         published if source.includes_history else None,
         {key: enrolled_at for key, enrolled_at in enrollments if key not in revoked_ids},
-        await _read_attachments(context.metadata, version),
+        (await read_attachments(context.metadata, version)).plan_writes([], 0),
     )
-
-
-async def _read_attachments(metadata: MetadataStore, version: int) -> dict[str, bytes]:
-    """Return the keys and values that give a new model the attachments of `version`."""
-    revisions = list_revisions(await metadata.read(keys.ATTACHMENTS))
-    latest = {item["name"]: item for item in revisions if item["first_version"] <= version}
-    copies: list[Attachment] = [
-        {**item, "first_version": 0} for item in latest.values() if item["digest"]
-    ]
-    content_keys = [keys.build_key(keys.ATTACHMENT_CONTENTS, str(c["digest"])) for c in copies]
-    entries = (await metadata.read(*content_keys)).list(keys.ATTACHMENT_CONTENTS)
-    return {keys.ATTACHMENTS: encode_json(copies), **{entry.key: entry.value for entry in entries}}
 
 
 async def _apply_action(request: web.Request, action: Action) -> web.Response:

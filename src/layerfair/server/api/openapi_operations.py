@@ -453,7 +453,8 @@ _ADMINISTRATOR_OPERATIONS = (
             Parameter(
                 "header", "Layerfair-Model-Options", STRING,
                 "A JSON object with any of `layers` (patterns by layer name), `buffers` and "
-                "`frozen` (lists of patterns).",
+                "`frozen` (lists of patterns), and `attachments` (the `model_name` and `version` "
+                "whose files replace the model's).",
             ),
             _OPTIONS_SIZE,
         ],
