@@ -368,3 +368,16 @@ def test_liar_offsets_no_more_among_members_with_skewed_row_counts():
     release[25], candidate[25] = 0, 0.95
     decisions = Decisions(release, row_counts=np.geomspace(30, 30_000, 40))
     assert decisions.decide_candidate(candidate, release).outcome == "lost"
+
+
+@pytest.mark.parametrize("fallen_score", [-0.4, np.nan])
+def test_winner_names_a_harmed_member_until_its_score_is_regained(fallen_score):
+    decisions = Decisions(release := np.full(40, 0.6), report_loss, 1000)
+    harmed_ids = []
+    for own_score in (fallen_score, fallen_score, 0.6):
+        candidate = np.append(own_score, release[1:] + 0.05)
+        attempts = (decisions.decide_candidate(candidate, release) for _ in range(4))
+        decision = next(attempt for attempt in attempts if attempt.outcome == "won")
+        harmed_ids.append(decision.harmed_member_ids)
+        release = candidate
+    assert harmed_ids == [("m0",), ("m0",), ()]

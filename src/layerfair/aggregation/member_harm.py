@@ -1,6 +1,7 @@
 """Find the losses that the clipped gains in the deciding metric do not show."""
 
-from collections.abc import Mapping
+import math
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 
@@ -22,6 +23,8 @@ from layerfair.aggregation.records import FloatArray
 
 # The share of a clear change that members without the deciding metric may lose on average.
 _TOLERATED_SHARE = 0.2
+# In clear changes: the whole range of a score, which is also what a failed evaluation costs.
+_MAX_FALL = 20.0
 # These favour a model that never predicts a rare class.
 _UNBALANCED_METRICS = ("accuracy", "loss")
 
@@ -150,3 +153,27 @@ def list_failing_members(evaluations: Mapping[str, PairedEvaluation]) -> list[st
         for member_id, pair in evaluations.items()
         if pair.candidate.loss is None and pair.release and pair.release.loss is not None
     ]
+
+
+def record_falls(
+    falls: Mapping[str, float],
+    evaluations: Mapping[str, PairedEvaluation],
+    groups: Iterable[tuple[ScorePairs, FloatArray | float]],
+) -> dict[str, float]:
+    """Return `ReleaseState.falls` after a win. Each group has scores and their excused loss.
+
+    A fall lasts until later releases have regained all but one clear change of it.
+    """
+    changes: dict[str, float] = {}
+    new_falls = dict.fromkeys(list_failing_members(evaluations), -_MAX_FALL)
+    for member_id, pair in evaluations.items():
+        if pair.release and pair.release.loss is None and pair.candidate.loss is not None:
+            changes[member_id] = math.inf
+    for pairs, excused_loss in groups:
+        unit = max(compute_clear_change(pairs), SCORE_TOLERANCE)
+        gains = dict(zip(pairs.member_ids, (pairs.gains / unit).tolist(), strict=True))
+        changes = gains | changes
+        new_falls |= {key: gains[key] for key in list_falling_members(pairs, excused_loss)}
+    totals = {key: fall + changes.get(key, 0.0) for key, fall in falls.items()}
+    totals |= {key: falls.get(key, 0.0) + fall for key, fall in new_falls.items()}
+    return {key: max(total, -_MAX_FALL) for key, total in sorted(totals.items()) if total < -1}

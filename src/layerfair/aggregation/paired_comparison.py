@@ -5,7 +5,7 @@ Measurements: journal/release-decision.md.
 
 import math
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -65,6 +65,8 @@ class Winner:
     # The `missed_count` at the win, of the members that have been absent ever since.
     missed_counts: dict[str, int]
     absence_cost: float
+    # The `ReleaseState.falls` once it is released.
+    falls: dict[str, float] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -21,6 +21,7 @@ from layerfair.aggregation.member_harm import (
     list_falling_members,
     list_harmed_members,
     list_uncompared_groups,
+    record_falls,
 )
 from layerfair.aggregation.paired_comparison import (
     MAX_MISSED_COUNT,
@@ -88,6 +89,9 @@ class ReleaseState:
     unscored_members: dict[str, MemberScore] = field(default_factory=dict)
     # The latest winner, unless it has been released.
     winner: Winner | None = None
+    # For each member that the release serves clearly worse than an earlier one did, by its own
+    # evaluations: the sum of its gains since then, in clear changes.
+    falls: dict[str, float] = field(default_factory=dict)
 
     @property
     def is_decline_confirmed(self) -> bool:
@@ -108,6 +112,8 @@ class ReleaseDecision:
     is_worse_than_initial: bool = False
     # Whether the release's own scores have clearly fallen, which only new data can cause.
     has_data_shifted: bool = False
+    # If it won, the members for which it is clearly worse than an earlier release.
+    harmed_member_ids: tuple[str, ...] = ()
 
 
 class _Result(NamedTuple):
@@ -148,6 +154,7 @@ def release_winner(state: ReleaseState) -> ReleaseState:
         members=record_release(state.members, winner),
         unscored_members=record_release(state.unscored_members, winner),
         absence_cost=winner.absence_cost,
+        falls=winner.falls,
         winner=None,
     )
 
@@ -173,6 +180,7 @@ def _count_missed_candidate(
         members=record_attendance(state.members, member_ids, present_ids),
         unscored_members=record_attendance(state.unscored_members, member_ids, present_ids),
         winner=winner,
+        falls={key: fall for key, fall in state.falls.items() if key in member_ids},
     )
 
 
@@ -232,6 +240,8 @@ def decide_candidate(
     outcome: Outcome = "won" if result.has_won else "lost"
     decision = ReleaseDecision(outcome, result.reason, missing_ids, has_data_shifted=has_shifted)
     if result.has_won:
+        falls = state.winner.falls if state.winner else state.falls
+        decision = replace(decision, harmed_member_ids=tuple(falls))
         state = release_winner(state) if is_automatic else state
         return decision, reset_comparisons(state)
     if is_following_shift:  # The first steps on new data can be worse than the outdated release.
@@ -270,7 +280,7 @@ def _record_pairs(
 ) -> ReleaseState:
     if pairs.metric != state.metric:
         members = convert_absent_members(state.members, state.metric, pairs)
-        winner = state.winner and Winner({}, state.winner.missed_counts, 0.0)
+        winner = state.winner and replace(state.winner, scores={}, absence_cost=0.0)
         state = replace(
             state, metric=pairs.metric, members=members, absence_cost=0.0, winner=winner
         )
@@ -308,8 +318,8 @@ def _compare_models(
         margin *= state.delayed_count < MAX_MISSED_COUNT
         counted = drop_noisy_members(pairs, outlier_limit)
         credit = estimate_unserved_gain(counted, state.members, outlier_limit, margin)
+        compared = [pairs]
         if result is None:
-            compared = [pairs]
             result = _compare_scores(pairs, state.members, outlier_limit, margin, credit)
             for other in all_pairs[1:]:
                 if result is None:
@@ -328,7 +338,9 @@ def _compare_models(
         if result and result.has_won:
             scores = dict(zip(pairs.member_ids, pairs.candidate.tolist(), strict=True))
             counts = {key: m.missed_count for key, m in known.items() if m.missed_count}
-            state = replace(state, winner=Winner(scores, counts, absence_cost))
+            groups = list_uncompared_groups(measured, compared[-1], outlier_limit, primary_metric)
+            falls = record_falls(state.falls, measured, [*((p, 0.0) for p in compared), *groups])
+            state = replace(state, winner=Winner(scores, counts, absence_cost, falls))
     elif result and result.has_won:
         state = replace(state, winner=None)
     return result or _Result(False, "its scores equal the release's"), state

@@ -53,6 +53,8 @@ def _list_release_rows(release: "CurrentRelease") -> Iterator[tuple[str, str]]:
             f"mean {format_percentage(figures['mean'])} ({describe_metric(headline['metric'])})"
             + (f", with {last_known}" if last_known else ""),
         )
+    if release.harmed_member_ids:
+        yield "Clearly worse for", ", ".join(release.harmed_member_ids)
     if release.own_result:
         yield "Your scores on it", _describe_result(release.own_result)
 

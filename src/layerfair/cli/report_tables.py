@@ -76,6 +76,8 @@ def print_release_report(
         f"evaluated by {format_count(report['evaluation_count'], 'member')}\n"
         f"{str(report.get('outcome', 'released')).capitalize()}: {report['reason']}"
     )
+    if harmed_ids := report.get("harmed_member_ids"):
+        typer.echo(f"Clearly worse than an earlier release for: {', '.join(harmed_ids)}")
     _print_headline(report["headline"])
     for line in _list_metric_notes(report):
         typer.echo(line)

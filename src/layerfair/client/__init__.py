@@ -14,6 +14,7 @@ from layerfair.client.errors import (
     RequestTimeoutError,
     StaleUpdateError,
     UpdateIdConflictError,
+    WorseReleaseError,
 )
 from layerfair.client.progress import TransferProgress
 from layerfair.client.transport import Transport
@@ -48,6 +49,7 @@ __all__ = [
     "TransferProgress",
     "Transport",
     "UpdateIdConflictError",
+    "WorseReleaseError",
     "compare_challenger",
     "export_release",
     "fetch_attachments",

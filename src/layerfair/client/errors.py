@@ -30,6 +30,10 @@ class NoReleaseError(LayerfairError):
         super().__init__(message)
 
 
+class WorseReleaseError(LayerfairError):
+    """By this member's own evaluations, the release is clearly worse than an earlier one."""
+
+
 class DamagedFileError(ConfigurationError):
     """A file in the state directory does not have the content that was written."""
 

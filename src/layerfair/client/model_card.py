@@ -47,6 +47,10 @@ def render_model_card(
         rows.append(_format_scores(label, comparison["release"], "evaluated"))
     last_known = describe_last_known_scores(report["headline"])
     last_known_note = f"The first row includes {last_known}.\n" if last_known else ""
+    decision = f"Origin: {report['origin']}. Reason: {report['reason']}."
+    if harmed_ids := report.get("harmed_member_ids"):
+        names = ", ".join(f"`{member_id}`" for member_id in harmed_ids)
+        decision += f" **It is clearly worse than an earlier release** for {names}."
     score_rows = "\n".join(rows)
     attachments = ", ".join(f"`{name}`" for name in sorted(attachment_names)) or "none"
     return f"""\
@@ -66,7 +70,7 @@ tags: [layerfair, federated-learning]
 
 ## Decision
 
-Origin: {report["origin"]}. Reason: {report["reason"]}. `{DECISION_NAME}` has the details.
+{decision} `{DECISION_NAME}` has the details.
 
 ## Scores
 

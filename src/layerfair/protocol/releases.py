@@ -33,7 +33,16 @@ class ScoreSummary(Statistics):
     own_result: MemberResult | None
 
 
-class ReleaseSummary(ScoreSummary):
+class Harm(TypedDict, total=False):
+    """Members whose own evaluations show that a winner is clearly worse than an earlier release.
+
+    The field is omitted if it is empty. If reports are anonymous, a member sees only itself.
+    """
+
+    harmed_member_ids: list[str]
+
+
+class ReleaseSummary(ScoreSummary, Harm):
     """`version` is the newest version that the weights include."""
 
     number: Count
@@ -44,7 +53,7 @@ class ReleaseSummary(ScoreSummary):
     released_at: Timestamp
 
 
-class CandidateSummary(ScoreSummary):
+class CandidateSummary(ScoreSummary, Harm):
     """`release` summarizes the same members' evaluations of release `release_number`."""
 
     number: Count

@@ -88,6 +88,8 @@ class CurrentRelease(_Document):
     headline: Headline | None
     own_result: MemberResult | None
     """The caller's latest evaluation of this release."""
+    harmed_member_ids: list[str] = []
+    """As in the release's report."""
 
 
 class CandidateStatus(_Document):

@@ -140,6 +140,8 @@ class CandidateResults:
     """The entries that replace those of `last_known` in the scores of the candidate's release."""
     primary_metric: str | None = None
     """The name of the primary metric when the report was made. None before format version 5."""
+    harmed_member_ids: Annotated[tuple[str, ...], Field(exclude_if=not_)] = ()
+    """As in the `ReleaseDecision` of its comparison."""
     ordered_member_ids: Annotated[tuple[str, ...], Field(exclude_if=not_)] = ()
     """As in a round's `Commitment`."""
 
@@ -157,6 +159,8 @@ class ReleaseResults:
     """The version that the administrator released or restored. The report gains its evaluations."""
     primary_metric: str | None = None
     """The name of the primary metric when the report was made. None before format version 5."""
+    harmed_member_ids: Annotated[tuple[str, ...], Field(exclude_if=not_)] = ()
+    """As in the `ReleaseDecision` of its comparison."""
     ordered_member_ids: Annotated[tuple[str, ...], Field(exclude_if=not_)] = ()
     """As in a round's `Commitment`."""
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from layerfair.protocol.releases import (
     CandidateReport,
     CandidateSummary,
+    Harm,
     MemberResults,
     ReleaseReport,
     ReleaseSummary,
@@ -43,6 +44,10 @@ class Reader:
         if not self.is_anonymous:
             return sorted(member_ids)
         return [self.member_id] if self.member_id and self.member_id in member_ids else []
+
+    def describe_harm(self, member_ids: Iterable[str]) -> Harm:
+        visible_ids = self.filter_ids(member_ids)
+        return {"harmed_member_ids": visible_ids} if visible_ids else {}
 
     def get_reason(self, subject: Candidate | Release) -> str:
         """Return the reason for the decision on `subject`, as this reader may see it."""
@@ -131,6 +136,7 @@ class ReleaseReporter:
     def __init__(self, results: ReleaseResults, cache: MemberCache | None = None) -> None:
         release = results.release
         self._release, self._missing_ids = release, results.missing_member_ids
+        self._harmed_ids = results.harmed_member_ids
         self._scores = _Scores(
             release.model.digest,
             results.evaluations,
@@ -153,6 +159,7 @@ class ReleaseReporter:
             "reason": reader.get_reason(release),
             "released_at": release.released_at,
             **self._scores.summarize(reader),
+            **reader.describe_harm(self._harmed_ids),
         }
 
     def build_report(self, reader: Reader) -> ReleaseReport:
@@ -165,6 +172,7 @@ class CandidateReporter:
     def __init__(self, results: CandidateResults) -> None:
         candidate, pairs = results.candidate, results.pairs
         self._candidate, self._missing_ids = candidate, results.missing_member_ids
+        self._harmed_ids = results.harmed_member_ids
         self._scores = _Scores(
             candidate.model.digest,
             (pair.candidate for pair in pairs),
@@ -191,6 +199,7 @@ class CandidateReporter:
             "decided_at": candidate.decided_at,
             "missing_count": len(self._missing_ids),
             **self._scores.summarize(reader),
+            **reader.describe_harm(self._harmed_ids),
             "release_number": release.number if release else None,
             "release": self._release_scores.summarize(reader) if release else None,
         }

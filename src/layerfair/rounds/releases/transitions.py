@@ -139,7 +139,9 @@ class ReleaseChange:
         member_ids = sorted(_list_member_ids(self.snapshot))
         return select_needed_scores(last_known, member_ids, evaluations)
 
-    def close_candidate(self, outcome: CandidateOutcome, reason: str) -> None:
+    def close_candidate(
+        self, outcome: CandidateOutcome, reason: str, harmed_member_ids: tuple[str, ...] = ()
+    ) -> None:
         """Freeze the report of the open candidate, if there is one."""
         if (candidate := self.releases.open_candidate) is None:
             return
@@ -162,7 +164,12 @@ class ReleaseChange:
                 if scores != last_known.get(member_id)
             }
             results = replace(results, release_last_known=differences)
-        results = replace(results, last_known=last_known, primary_metric=self.primary_metric)
+        results = replace(
+            results,
+            last_known=last_known,
+            primary_metric=self.primary_metric,
+            harmed_member_ids=harmed_member_ids,
+        )
         self._results[key] = encode_json(results)
         self._has_closed_candidate = True
         self.releases = replace(self.releases, open_candidate=None, last_candidate=candidate)
@@ -204,6 +211,7 @@ class ReleaseChange:
             steps = ()
             if origin == "administrator":
                 self._advance_absence_margin(source.version, last_candidate)
+            self.decision_state = replace(self.decision_state, falls={})  # No member compared it.
         else:  # Members find their local tensors for a restored release by this number.
             release = replace(
                 release,
@@ -213,7 +221,11 @@ class ReleaseChange:
             )
         missing_ids = _list_missing_ids(self.snapshot, evaluations)
         results = ReleaseResults(
-            release, tuple(evaluations), missing_ids, primary_metric=self.primary_metric
+            release,
+            tuple(evaluations),
+            missing_ids,
+            primary_metric=self.primary_metric,
+            harmed_member_ids=tuple(self.decision_state.falls),
         )
         if last_known is not None:
             results = replace(results, last_known=self._select_last_known(last_known, evaluations))
@@ -354,7 +366,7 @@ def _apply_decision(
     decision: ReleaseDecision,
     decision_state: ReleaseState,
 ) -> None:
-    change.close_candidate(decision.outcome, decision.reason)
+    change.close_candidate(decision.outcome, decision.reason, decision.harmed_member_ids)
     is_automatic = state.settings.release_approval == "automatic"
     can_restore = is_automatic and state.base_release and not state.base_release.is_aborted
     restore_round = state.open_round.number if can_restore else None

@@ -66,6 +66,7 @@ def _describe_release(
         origin=release.origin,
         reason=reader.get_reason(release),
         headline=summary["headline"],
+        harmed_member_ids=summary.get("harmed_member_ids", []),
         own_result=describe_member(own.evaluation, None)
         if own and own.number == release.number
         else summary["own_result"],
