@@ -80,7 +80,7 @@ def main():
         solver.add_files(task, files, {})
         solver.select_members(task)
     with print_duration("Their targets, once per absence"):
-        solver.add_targets(model)
+        solver.add_targets(model, lambda *_: True)
     with print_duration("The stand-in update"):
         result, content = solver.solve_task(task, model)
     print(f"Represented members: {len(result.summary.member_ids)}")

@@ -8,6 +8,7 @@ import pytest
 from support.aggregation import STRATEGIES, RoundRunner, compute_cosines
 
 from layerfair.aggregation import Row, request_stand_in
+from layerfair.aggregation.records import EvaluationSummary
 from layerfair.protocol.stand_in import StandInSummary
 
 SIZE = 400
@@ -175,3 +176,21 @@ def test_absence_of_a_slow_member_counts_from_the_arrival_of_its_update():
         assert member_ids[0] in request_stand_in(runner.settings, runner.state).present_member_ids
         runner.run_round(live)
     assert tuple(request_stand_in(runner.settings, runner.state).overdue_weights) == member_ids
+
+
+def test_member_from_before_a_model_replacement_is_overdue_until_it_attends():
+    runner, _, live = create_runner(absent_count=0)
+    earlier_versions = {"0000": 0, "1000": 0, "1001": runner.state.version - 3}
+    request = request_stand_in(runner.settings, runner.state, earlier_versions)
+    assert list(request.overdue_weights) == ["1000"]
+    assert run_copy(runner, live, ("1000",), draw_row()).outcome.stand_in.step_share > 0.05
+    members = [*range(LIVE_COUNT - 1), 1000]
+    assert run_copy(runner, live, ("1000",), draw_row(), members=members).plan.stand_in is None
+
+
+def test_member_that_only_evaluated_before_its_absence_is_overdue():
+    runner, _, live = create_runner(absent_count=0)
+    runner.run_round(live, evaluations={"1000": EvaluationSummary(1.0, 0.5, 10)})
+    for _ in range(3):
+        runner.run_round(live)
+    assert list(request_stand_in(runner.settings, runner.state).overdue_weights) == ["1000"]

@@ -129,8 +129,7 @@ def run_campaign(arguments):
         Injector(directory, pytest.MonkeyPatch(), constants=constants)
     if arguments.stand_ins and not arguments.kinds:  # Topologies need the absent member's kit.
         kinds = list_scenarios(arguments.in_namespaces).keys() - TOPOLOGY_SCENARIOS.keys()
-        # A model replacement deletes the reference, and the worker has the old model's class.
-        arguments.kinds = sorted(kind for kind in kinds if not kind.startswith("model_replaced"))
+        arguments.kinds = sorted(kinds)
     has_topologies = TOPOLOGY_SCENARIOS.keys() & (arguments.kinds or TOPOLOGY_SCENARIOS)
     training_count = arguments.servers if has_topologies else 0
     with start_testbed(

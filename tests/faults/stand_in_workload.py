@@ -1,6 +1,7 @@
 """A member that is absent until a stand-in has represented it, and a worker that computes it."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from unittest import mock
 
 import numpy as np
@@ -10,6 +11,7 @@ from support.cluster import wait_until
 from torch import nn
 
 from layerfair.client import Client
+from layerfair.errors import InvalidModelError
 from layerfair.torch import run_worker
 from layerfair.torch.worker.solver import TaskSolver
 from layerfair.verification.content import decode_delta
@@ -97,18 +99,22 @@ class StandInWorkload(TrainingWorkload):
         wait_until(has_stand_in, _TIMEOUT_SECONDS)
 
     def _run_worker(self):
-        def solve_task(solver, task, model):
-            result, content = original(solver, task, model)
+        def solve_task(solver, task, model, *arguments):
+            result, content = original(solver, task, model, *arguments)
             if content:
                 self.writer.write_stand_in(model.version, decode_delta(content, model.weights))
             return result, content
 
         torch.set_num_threads(1)
         original, directory = TaskSolver.solve_task, self.writer.directory / "worker"
-        with Client(self._worker_kit, state_directory=directory) as client:
-            network = _Network(client.fetch_model().weights)
+        kit, stop = self._worker_kit, self._stop_event
         with mock.patch.object(TaskSolver, "solve_task", solve_task):
-            run_worker(self._worker_kit, network, stop=self._stop_event, state_directory=directory)
+            while not stop.is_set():
+                with Client(kit, state_directory=directory) as client:
+                    network = _Network(client.fetch_model().weights)
+                # After a model replacement, an operator restarts the worker with the new class.
+                with suppress(InvalidModelError):
+                    run_worker(kit, network, stop=stop, state_directory=directory)
 
     def __enter__(self):
         self._pool = ThreadPoolExecutor(len(self._members) + 1)

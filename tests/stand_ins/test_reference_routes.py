@@ -2,6 +2,7 @@
 
 import base64
 import json
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
 
 import numpy as np
@@ -161,3 +162,20 @@ def test_malformed_results_are_refused_and_change_no_round(cluster):
     assert admin.wait_for_report(member.complete_round().version)["stand_in"] is None
     directory = cluster.servers[0].data_directory / "shards-v1"
     wait_until(lambda: not list(directory.rglob("stand_in-*")))
+
+
+def test_targets_of_an_earlier_release_are_stored_while_rounds_are_published(cluster):
+    member, admin = connect_members(cluster)[0], RawApi(cluster.admin_kit)
+    release_next_version(member, admin)
+    assert member.request("PUT", "/v1/reference", create_file(1)).status == 204
+    (path,) = (cluster.servers[0].data_directory / "shards-v1").rglob("reference-*")
+    query = {"member_id": member.member_id, "reference_id": path.name.partition(".")[0]}
+    query["release_digest"] = member.fetch_model().digest
+    release_next_version(member, admin)
+    with ThreadPoolExecutor(1) as pool:
+        rounds = pool.submit(lambda: [member.complete_round() for _ in range(10)])
+        statuses = {put_targets(admin, **query).status}
+        while not rounds.done():
+            statuses.add(put_targets(admin, **query).status)
+        rounds.result()
+    assert statuses == {204}

@@ -1,6 +1,5 @@
 """Stand-in updates on real servers: their result, their reports and their lifetime."""
 
-import base64
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -14,17 +13,20 @@ from support.cluster import wait_until
 from support.commands import add_credential, run_command
 from support.documented_replay import load_documented_replay
 from support.moves import finish_move, prepare_move
-from support.raw_api import RawApi, assert_no_unexpected_errors
+from support.raw_api import assert_no_unexpected_errors
 from support.stand_ins import (
     ABSENT_IDS,
+    ALL_IDS,
     OVERDUE_VERSION,
     PRESENT_IDS,
     Federation,
-    compute_outputs,
+    check_targets,
     create_cluster,
     create_model,
     create_rows,
+    get_missing_counts,
     put_result,
+    run_represented_round,
     run_worker_thread,
     write_initial_model,
 )
@@ -33,34 +35,6 @@ from layerfair import Evaluation
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.protocol.stand_in_tasks import PROGRAM_METADATA_KEY, UPDATE_PATH
 from layerfair.tensors.model_file import map_weights, write_model
-from layerfair.tensors.reference_file import decode_reference
-from layerfair.tensors.stand_in_targets import compute_targets, decode_targets
-
-ALL_IDS = PRESENT_IDS + ABSENT_IDS
-
-
-def get_missing_counts(report):
-    return report["stand_in_coverage"]["missing_counts"]
-
-
-def run_represented_round(federation, member_ids=ABSENT_IDS):
-    federation.wait_for_result()
-    version, report = federation.model.version, federation.run_round()
-    assert report["stand_in"] == {"base_version": version, "member_ids": member_ids}
-    assert report["stand_in_coverage"]["step_share"] > 0
-    return report
-
-
-def check_targets(federation, release, member_ids=ABSENT_IDS):
-    """The stored targets must be the outputs of `release`."""
-    files = federation.read_files()
-    assert sorted(files["targets"]) == member_ids
-    for member_id, text in files["targets"].items():
-        reference = decode_reference(base64.b64decode(files["references"][member_id]))
-        expected = compute_targets(
-            member_id, reference, lambda rows: compute_outputs(release.weights, rows["0"])
-        )
-        np.testing.assert_allclose(decode_targets(base64.b64decode(text)), expected, atol=1e-4)
 
 
 def compute_replay_error(federation, reports, stand_in_deltas=()):
@@ -244,33 +218,6 @@ def test_stand_in_waits_for_the_first_release(tmp_path):
         assert federation.run_round()["stand_in"] is None
         run_represented_round(federation, ABSENT_IDS[:1])
         check_targets(federation, release, ABSENT_IDS[:1])
-
-
-def test_rollback_drops_later_targets_and_replacement_drops_the_references(tmp_path):
-    with create_cluster(tmp_path) as cluster:
-        federation = Federation(cluster)
-        federation.run_round(ALL_IDS)
-        release = federation.run_until_overdue()
-        with run_worker_thread(add_credential(cluster.admin_kit, "w", "worker"), create_model()):
-            federation.wait_for_result()
-        for version, expected_ids in ((release.version, ABSENT_IDS), (release.version - 1, [])):
-            federation.apply_action("POST", "rollback", {"version": version})
-            federation.fetch_model(federation.model.version)
-            check_targets(federation, release, expected_ids)
-        assert federation.list_reference_ids() == ALL_IDS
-        wait_until(lambda: federation.count_shards("targets") == 0)
-
-        path = write_initial_model(tmp_path / "replacement.safetensors", has_program=True)
-        response = RawApi(cluster.admin_kit).request(
-            "PUT", "/v1/admin/model?request_id=a", path.read_bytes()
-        )
-        federation.fetch_model(response.json["new_version"] - 1)
-        assert federation.list_reference_ids() == []
-        wait_until(lambda: federation.count_shards("reference") == 0)
-
-        # The new model brings its own program.
-        federation.run_until_overdue()
-        run_represented_round(federation)
 
 
 def test_references_targets_and_the_program_survive_a_restore_and_a_move(tmp_path):

@@ -1,5 +1,6 @@
 """A cluster whose two rural members send references, and are then absent until they are overdue."""
 
+import base64
 import json
 import threading
 from contextlib import contextmanager
@@ -15,6 +16,8 @@ from layerfair.client import Transport
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 from layerfair.protocol.stand_in_tasks import TASK_PATH
+from layerfair.tensors.reference_file import decode_reference
+from layerfair.tensors.stand_in_targets import compute_targets, decode_targets
 
 torch = pytest.importorskip("torch")
 adapter = pytest.importorskip("layerfair.torch")
@@ -22,6 +25,7 @@ nn = torch.nn
 
 PRESENT_IDS = ["city-1", "city-2", "city-3"]
 ABSENT_IDS = ["rural-1", "rural-2"]
+ALL_IDS = PRESENT_IDS + ABSENT_IDS
 # The members that attend only round 1 are overdue on this version.
 OVERDUE_VERSION = int(AggregationSettings().staleness_half_life) + 1
 EVALUATION = Evaluation(0.5, 0.8, 100)
@@ -176,3 +180,27 @@ def put_result(kit, task, member_ids=(), content=b"", **fields):
     api = kit if isinstance(kit, RawApi) else RawApi(kit)
     headers = {"Layerfair-Result-Size": len(document)}
     return api.request("PUT", "/v1/admin/stand-in/result", document + content, headers)
+
+
+def get_missing_counts(report):
+    return report["stand_in_coverage"]["missing_counts"]
+
+
+def run_represented_round(federation, member_ids=ABSENT_IDS):
+    federation.wait_for_result()
+    version, report = federation.model.version, federation.run_round()
+    assert report["stand_in"] == {"base_version": version, "member_ids": member_ids}
+    assert report["stand_in_coverage"]["step_share"] > 0
+    return report
+
+
+def check_targets(federation, release, member_ids=ABSENT_IDS):
+    """The stored targets must be the outputs of `release`."""
+    files = federation.read_files()
+    assert sorted(files["targets"]) == member_ids
+    for member_id, text in files["targets"].items():
+        reference = decode_reference(base64.b64decode(files["references"][member_id]))
+        expected = compute_targets(
+            member_id, reference, lambda rows: compute_outputs(release.weights, rows["0"])
+        )
+        np.testing.assert_allclose(decode_targets(base64.b64decode(text)), expected, atol=1e-4)

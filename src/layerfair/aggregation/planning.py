@@ -91,7 +91,7 @@ def plan_round(
     else:
         settings = adapt_momentum(settings, state.step)
         live_ids = {update.member_id for update in updates}
-        stand_in = admit_stand_in(settings, state, inputs.stand_in, live_ids)
+        stand_in = admit_stand_in(settings, state, inputs, live_ids)
         rows = _select_rows(settings, state, updates, has_stand_in=stand_in is not None)
         plan = RoundPlan(settings, state, rows, tuple(updates), state.version, rejections)
         return replace(plan, stand_in=stand_in, similar_member_ids=inputs.similar_member_ids)

@@ -24,7 +24,7 @@ from layerfair.coordinator.closed_round import (
 from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.history_migration import recover_applied_versions
 from layerfair.coordinator.restore_effects import plan_restore_effects
-from layerfair.coordinator.stand_ins import drop_rolled_back_targets, plan_stand_in_state
+from layerfair.coordinator.stand_ins import plan_stand_in_state
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding
 from layerfair.protocol.lineage import Lineage
@@ -92,7 +92,6 @@ async def publish_closed_round(
                 {keys.REVOCATIONS: closed.revocations_revision}, deletes=[keys.REVOCATIONS]
             ),
             stand_in_writes,
-            await drop_rolled_back_targets(term, closed.record.restore_version),
             await plan_version_candidate(term, state, published, checkpoint.state),
             await plan_restore_effects(term, state, closed.record, computed.plan),
         ):

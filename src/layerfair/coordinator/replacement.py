@@ -24,7 +24,8 @@ from layerfair.rounds.records import (
     get_revision,
     list_records,
 )
-from layerfair.rounds.schemas import describe_replacement
+from layerfair.rounds.schemas import describe_replacement, read_schema
+from layerfair.rounds.stand_ins import plan_model_replacement
 from layerfair.rounds.transitions import publish_round
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.layout import create_reference
@@ -53,6 +54,7 @@ async def publish_replacement(term: Term, state_snapshot: Snapshot) -> None:
         else get_record(snapshot, identity_key, ModelRecord)
     )
     lineage = get_record(state_snapshot, keys.PUBLISHED, Published).lineage
+    schemas = [await read_schema(term.metadata, item) for item in (lineage.schema_version, version)]
     content = encode_json(Checkpoint(AggregatorState.create(version)))
     checkpoint = create_reference("checkpoint", len(content))
     async with declare_intent(term.metadata, checkpoint) as intent:
@@ -84,8 +86,7 @@ async def publish_replacement(term: Term, state_snapshot: Snapshot) -> None:
         )
         puts = {identity_key: encode_json(replace(identity, schema_version=version))}
         revisions = {identity_key: get_revision(snapshot, identity_key)}
-        transaction = transaction.merge(
-            Transaction(revisions, puts, [keys.REPLACEMENT], [keys.STAND_INS])
-        )
+        transaction = transaction.merge(Transaction(revisions, puts, [keys.REPLACEMENT]))
+        transaction = transaction.merge(plan_model_replacement(*schemas))
         if await intent.commit(term.metadata, term.fence_transaction(transaction)):
             logger.info("published version %d, which replaces the model", version)

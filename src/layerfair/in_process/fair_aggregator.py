@@ -352,9 +352,8 @@ class FairAggregator:
         if self.releases.has_paired_evaluations:
             inputs = replace(inputs, has_paired_evaluations=True)
         if stand_in is None and self.stand_ins.references:
-            request = aggregation.request_stand_in(self.settings, self.state)
             stand_in = self.stand_ins.compute_update(
-                request, self._versions[self.version], self.releases
+                self.settings, self.state, self._versions[self.version], self.releases
             )
             inputs = replace(inputs, similar_member_ids=self.stand_ins.similar_member_ids)
         inputs = replace(inputs, stand_in=stand_in.summary if stand_in else None)
@@ -397,7 +396,7 @@ class FairAggregator:
         if (version := inputs.restore_version) is not None:
             self.releases.apply_rollback(version, weights, self.state.lineage.is_discarded(version))
         revoked_ids = set(inputs.removed_member_ids).difference(inputs.dropped_member_ids)
-        self.stand_ins.drop_references(revoked_ids, inputs.restore_version)
+        self.stand_ins.drop_references(revoked_ids, self.state, self.releases)
         self.releases.add_version(plan, self.state, self._versions, self.encodings)
         rejections = {
             member_id: reason

@@ -7,9 +7,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair.aggregation import AggregationSettings, AggregatorState, request_stand_in
+from layerfair.aggregation.policies.stand_in import are_targets_valid
 from layerfair.errors import ConfigurationError
 from layerfair.in_process.releases import ReleaseTracker, copy_weights
-from layerfair.protocol.stand_in import StandInRequest
 from layerfair.tensors import ModelSchema, Weights
 from layerfair.tensors.reference_file import (
     Inputs,
@@ -63,9 +64,14 @@ class StandInTracker:
         return reference is not None
 
     def compute_update(
-        self, request: StandInRequest, weights: Weights, releases: ReleaseTracker
+        self,
+        settings: AggregationSettings,
+        state: AggregatorState,
+        weights: Weights,
+        releases: ReleaseTracker,
     ) -> StandIn | None:
-        """Return the stand-in for `weights`, which are those of `request.version`."""
+        """Return the stand-in for `weights`, which are those of `state.version`."""
+        request = request_stand_in(settings, state)
         self.failures = {}
         overdue_ids = self.references.keys() & request.overdue_weights.keys()
         member_ids = select_members(request, self.references) if overdue_ids else []
@@ -74,7 +80,11 @@ class StandInTracker:
         if self.forward is None or not member_ids:
             return None
         missing = {key: self.references[key] for key in member_ids if key not in self.targets}
-        if missing and (release := releases.current):
+        if (
+            missing
+            and (release := releases.current)
+            and _is_valid(release.version, state, releases)
+        ):
             forward = partial(self.forward, copy_weights(release.weights))
             targets, self.failures = compute_missing_targets(missing, forward)
             self.targets |= targets
@@ -84,15 +94,16 @@ class StandInTracker:
         self.failures |= stand_in.failures
         return stand_in if stand_in.summary.member_ids else None
 
-    def drop_references(self, member_ids: Collection[str], restore_version: int | None) -> None:
-        """Drop those of `member_ids`, and the targets of the releases after `restore_version`."""
+    def drop_references(
+        self, member_ids: Collection[str], state: AggregatorState, releases: ReleaseTracker
+    ) -> None:
+        """Drop those of `member_ids`, and the targets that are no longer valid in `state`."""
         for member_id in member_ids:
             self.references.pop(member_id, None)
         self._drop_targets(
             member_id
             for member_id, version in self.release_versions.items()
-            if member_id in member_ids
-            or (restore_version is not None and version > restore_version)
+            if member_id in member_ids or not _is_valid(version, state, releases)
         )
 
     def _drop_targets(self, member_ids: Iterable[str]) -> None:
@@ -114,6 +125,12 @@ class StandInTracker:
             for name, array in arrays.items()
             if name.startswith(_REFERENCE_PREFIX)
         }
+
+
+def _is_valid(targets_version: int, state: AggregatorState, releases: ReleaseTracker) -> bool:
+    return (release := releases.record.release) is not None and are_targets_valid(
+        targets_version, release.version, state.lineage, state.version
+    )
 
 
 def complete_delta(schema: ModelSchema, delta: Mapping[str, NDArray[Any]]) -> Weights:

@@ -10,6 +10,7 @@ MissingReason = Literal[
     "similar_member_attends",
     "no_reference",
     "no_release",
+    "expired",
     "no_program",
     "no_pytorch",
     "worker_late",
@@ -20,7 +21,8 @@ MISSING_REASON_DESCRIPTIONS: dict[MissingReason, str] = {
         "members with similar inputs attend, which helps only if their labels follow the same rule"
     ),
     "no_reference": "the member has sent no reference",
-    "no_release": "the model has no release yet, whose outputs a stand-in could preserve",
+    "no_release": "training descends from no release yet, whose outputs a stand-in could preserve",
+    "expired": "the member's history has expired, or the strategy keeps none",
     "no_program": "no worker runs, as the model file has no program; run `layerfair worker`",
     "no_pytorch": "no worker runs, as the coordinator lacks PyTorch; install layerfair[torch]",
     "worker_late": "the worker has not finished in time; see the coordinator's log",

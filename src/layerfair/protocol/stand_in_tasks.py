@@ -1,6 +1,10 @@
 """The documents that the servers exchange with a stand-in worker."""
 
+import base64
+import json
+import zlib
 from dataclasses import dataclass
+from typing import Any
 
 from layerfair.protocol.stand_in import StandInRequest, StandInSummary
 
@@ -14,6 +18,7 @@ RESULT_SIZE_HEADER = "Layerfair-Result-Size"
 MAX_REFERENCE_COUNT = 64
 # In the header of the initial model and of every version: the text of `torch.program.Program`.
 PROGRAM_METADATA_KEY = "layerfair.program"
+_MAX_PROGRAM_JSON_BYTES = 64 << 20
 
 
 @dataclass(frozen=True)
@@ -30,7 +35,7 @@ class StandInTask:
     release_digest: str | None
     """Of the release from which missing targets are computed, or None if there is none."""
     revocation_token: int
-    """Changes whenever a member is revoked, which invalidates the task."""
+    """Changes whenever a member is revoked or the model is replaced, which invalidates the task."""
 
 
 @dataclass(frozen=True)
@@ -44,3 +49,12 @@ class StandInResult:
     """The overdue members that get no stand-in, because similar members attend."""
     failed_member_ids: tuple[str, ...] = ()
     """The overdue members whose reference the worker could not read or run the model on."""
+
+
+def decode_program_fields(text: str) -> Any:
+    """Return the JSON value of a program's `text`, without PyTorch, or raise ValueError."""
+    try:
+        content = zlib.decompressobj().decompress(base64.b64decode(text), _MAX_PROGRAM_JSON_BYTES)
+    except zlib.error as error:
+        raise ValueError(error) from error
+    return json.loads(content)

@@ -69,12 +69,12 @@ STATISTICS_CONTRIBUTIONS = "statistics/contribution/"  # StoredContribution, by 
 STATISTICS_RESULTS = "statistics/result/"  # protocol.statistics.StatisticsResult, by name
 STATISTICS_FINGERPRINTS = "statistics/fingerprints/"  # statistics.Fingerprints, by name
 
-STAND_INS = "stand-in/"  # The prefix of the next six keys, which a model replacement deletes
+STAND_INS = "stand-in/"  # The prefix of the next six keys, which a retirement deletes
 REFERENCES = "stand-in/reference/"  # stand_ins.StoredReference, by member
 STAND_IN_TARGETS = "stand-in/targets/"  # stand_ins.StoredTargets, by member
 STAND_IN_RESULTS = "stand-in/result/"  # stand_ins.StoredResult, by base version
 STAND_IN_STATE = "stand-in/state"  # stand_ins.StandInState
-STAND_IN_REVOCATION = "stand-in/revocation"  # Rewritten whenever a member is revoked
+STAND_IN_REVOCATION = "stand-in/revocation"  # Rewritten by each revocation and model replacement
 REFERENCE_DELETION = "stand-in/deletion"  # Rewritten whenever a reference is withdrawn
 
 # These are deleted when their round is archived.

@@ -1,27 +1,37 @@
-"""The stored references of members, and the targets and results of workers, with no I/O.
+"""The stored references of members, and the targets and results of workers.
 
 Only a publication or a revocation deletes a result, and both end the attempts that could read its
 row. A worker therefore never causes the collection of a row that a round is reading.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import TypeVar
 
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.metadata import Snapshot, Transaction
+from layerfair.aggregation.policies.stand_in import are_targets_valid
+from layerfair.metadata import MetadataStore, Snapshot, Transaction
 from layerfair.protocol.stand_in import StandInSummary
 from layerfair.protocol.stand_in_coverage import StandInCoverage
-from layerfair.protocol.stand_in_tasks import StandInResult
+from layerfair.protocol.stand_in_tasks import (
+    PROGRAM_METADATA_KEY,
+    StandInResult,
+    decode_program_fields,
+)
 from layerfair.rounds import keys
-from layerfair.rounds.records import Published, find_record, get_record, list_records
+from layerfair.rounds.last_known import LATEST_RANGES, list_latest_evaluations
+from layerfair.rounds.records import Member, Published, find_record, get_record, list_records
 from layerfair.rounds.releases.records import Release, get_releases
 from layerfair.storage.layout import ObjectReference
+from layerfair.tensors import ModelSchema
 
 T = TypeVar("T")
 
 REFERENCE_RANGE = keys.build_range(keys.REFERENCES)
 TARGETS_RANGE = keys.build_range(keys.STAND_IN_TARGETS)
 RESULT_RANGE = keys.build_range(keys.STAND_IN_RESULTS)
+# These decide which targets are valid.
+RELEASE_KEYS = (keys.PUBLISHED, keys.RELEASES)
 
 
 @dataclass(frozen=True)
@@ -77,6 +87,25 @@ def get_targets(snapshot: Snapshot) -> dict[str, StoredTargets]:
     return _get_member_records(snapshot, keys.STAND_IN_TARGETS, StoredTargets)
 
 
+def get_valid_targets(snapshot: Snapshot) -> dict[str, StoredTargets]:
+    """`snapshot` has `RELEASE_KEYS`. The next publication deletes the other targets."""
+    targets = get_targets(snapshot)
+    versions = select_valid_versions(snapshot, {item.release_version for item in targets.values()})
+    return {key: stored for key, stored in targets.items() if stored.release_version in versions}
+
+
+def select_valid_versions(snapshot: Snapshot, versions: Iterable[int]) -> set[int]:
+    """Return those of the releases' `versions` whose outputs a stand-in may preserve."""
+    release = get_releases(snapshot).current
+    published = get_record(snapshot, keys.PUBLISHED, Published)
+    return {
+        version
+        for version in versions
+        if release
+        and are_targets_valid(version, release.version, published.lineage, published.version)
+    }
+
+
 def _get_member_records(snapshot: Snapshot, prefix: str, record_type: type[T]) -> dict[str, T]:
     return {
         keys.parse_last_part(entry.key): decode_json(record_type, entry.value)
@@ -85,12 +114,37 @@ def _get_member_records(snapshot: Snapshot, prefix: str, record_type: type[T]) -
 
 
 def find_target_release(snapshot: Snapshot) -> Release | None:
-    """Return the current release, unless it precedes a model replacement."""
-    release, published = (
-        get_releases(snapshot).current,
-        get_record(snapshot, keys.PUBLISHED, Published),
+    """Return the current release, unless a restore or a model replacement has discarded it."""
+    release = get_releases(snapshot).current
+    return release if release and select_valid_versions(snapshot, [release.version]) else None
+
+
+async def read_earlier_versions(metadata: MetadataStore, schema_version: int) -> dict[str, int]:
+    """Return the version of each enrolled member's last evaluation or reference.
+
+    These outlast a model replacement, which empties the aggregator's state.
+    """
+    if not schema_version:
+        return {}
+    snapshot = await metadata.read(
+        keys.PUBLISHED, keys.build_range(keys.MEMBERS), REFERENCE_RANGE, *LATEST_RANGES
     )
-    return release if release and release.version >= published.lineage.schema_version else None
+    lineage = get_record(snapshot, keys.PUBLISHED, Published).lineage
+    pairs = [(entry.version, entry.member_id) for entry in list_latest_evaluations(snapshot)]
+    pairs += [(item.received_version, key) for key, item in get_references(snapshot).items()]
+    members = list_records(snapshot, keys.MEMBERS, Member)
+    enrolled_ids = {member.member_id for member in members if member.revoked_at is None}
+    # The restore of a backup skips version numbers, which are no missed rounds.
+    offsets = [
+        (restored_version, version - restored_version)
+        for version, restored_version, cause in lineage.entries
+        if cause == "backup" and restored_version is not None
+    ]
+    return {
+        member_id: version + sum(offset for last, offset in offsets if version <= last)
+        for version, member_id in sorted(pairs)
+        if member_id in enrolled_ids
+    }
 
 
 def list_member_keys(member_id: str) -> list[str]:
@@ -121,3 +175,27 @@ def revoke_reference(member_id: str) -> Transaction:
     """Like `withdraw_reference`, but also fail the tasks that may have read it."""
     fence = Transaction(puts={keys.STAND_IN_REVOCATION: encode_json(True)})
     return withdraw_reference(member_id).merge(fence)
+
+
+def plan_model_replacement(old_schema: ModelSchema, new_schema: ModelSchema) -> Transaction:
+    """Drop what the old model computed, and fail the running tasks.
+
+    An absent member cannot send another reference, so those stay unless the inputs have changed.
+    """
+    old_inputs, new_inputs = map(_find_inputs, (old_schema, new_schema))
+    has_other_inputs = None not in (old_inputs, new_inputs) and old_inputs != new_inputs
+    prefixes = [keys.STAND_IN_TARGETS, keys.STAND_IN_RESULTS]
+    return Transaction(
+        puts=dict.fromkeys((keys.STAND_IN_REVOCATION, keys.REFERENCE_DELETION), encode_json(True)),
+        deletes=[keys.STAND_IN_STATE],
+        delete_prefixes=[*prefixes, keys.REFERENCES] if has_other_inputs else prefixes,
+    )
+
+
+def _find_inputs(schema: ModelSchema) -> dict[str, object] | None:
+    """Return the row shape of each input, or None if the model has no readable program."""
+    try:
+        fields = decode_program_fields(schema.header_metadata[PROGRAM_METADATA_KEY])
+        return {name: shape for name, _, shape in dict(fields["inputs"]).values()}
+    except (KeyError, TypeError, ValueError):
+        return None

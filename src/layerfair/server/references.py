@@ -2,15 +2,16 @@
 
 from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError, UnavailableError
-from layerfair.metadata import Snapshot, Transaction
+from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.members import confirm_member
-from layerfair.rounds.records import OpenRound, Published, find_record, get_record, get_revisions
+from layerfair.rounds.records import Published, find_record, get_record, get_revisions
+from layerfair.rounds.releases.records import RETAINED_RANGES, list_retained_releases
 from layerfair.rounds.stand_ins import (
     StoredReference,
     StoredTargets,
-    find_target_release,
     list_member_keys,
+    select_valid_versions,
     withdraw_reference,
 )
 from layerfair.server.ingest import ensure_disk_space
@@ -48,32 +49,27 @@ async def store_reference(
 async def store_targets(
     context: ModelContext, member_id: str, reference_id: str, release_digest: str, content: bytes
 ) -> None:
-    """Store what a worker computed from the member's current reference and the current release."""
+    """Store what a worker computed from the member's current reference and a retained release.
+
+    Readers check again that the release is valid, so no round or release conflicts with this write.
+    """
     decode_targets(content)
     reference_key, key = list_member_keys(member_id)
-    compared_keys = (reference_key, keys.PUBLISHED, keys.ROLLBACK, keys.OPEN_ROUND)
-    snapshot = await context.metadata.read(*compared_keys, keys.RELEASES)
+    snapshot = await context.metadata.read(reference_key, keys.PUBLISHED, *RETAINED_RANGES)
     reference = find_record(snapshot, reference_key, StoredReference)
     if reference is None or reference.file.object_id != reference_id:
         raise RequestError("conflict", f"{member_id!r:.80} has no reference {reference_id!r:.80}")
-    release = find_target_release(snapshot)
-    if release is None or release.model.digest != release_digest:
-        raise RequestError("conflict", f"the release does not have digest {release_digest!r:.80}")
-    if _is_rollback_pending(snapshot, release.version):
-        raise RequestError("conflict", f"a rollback is discarding release {release.number}")
+    releases = list_retained_releases(snapshot)
+    versions = [release.version for release in releases if release.model.digest == release_digest]
+    if not (valid_versions := select_valid_versions(snapshot, versions)):
+        raise RequestError(
+            "conflict",
+            f"the release with digest {release_digest!r:.80} is unknown, discarded or withdrawn",
+        )
     file = create_reference("targets", len(content))
-    puts = {key: encode_json(StoredTargets(file, release.version))}
-    revisions = get_revisions(snapshot, *compared_keys)
+    puts = {key: encode_json(StoredTargets(file, min(valid_versions)))}
+    revisions = get_revisions(snapshot, reference_key)
     await _commit_file(context, file, content, Transaction(revisions, puts))
-
-
-def _is_rollback_pending(snapshot: Snapshot, release_version: int) -> bool:
-    published = get_record(snapshot, keys.PUBLISHED, Published)
-    open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
-    has_closed_round = open_round.number > published.version + 1
-    restoring_version = open_round.restoring_version if has_closed_round else None
-    pending_versions = (find_record(snapshot, keys.ROLLBACK, int), restoring_version)
-    return any(version is not None and version < release_version for version in pending_versions)
 
 
 async def _commit_file(
@@ -84,7 +80,7 @@ async def _commit_file(
     async with declare_intent(node.metadata, file) as intent:
         await write_object(node.network, file, create_memory_source(content), node.reserved_bytes)
         if not await intent.commit(context.metadata, transaction):
-            raise UnavailableError("the round or the member's records changed during the upload")
+            raise UnavailableError("the member's records changed during the upload")
 
 
 async def delete_reference(context: ModelContext, member_id: str) -> None:

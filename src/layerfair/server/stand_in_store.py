@@ -30,13 +30,15 @@ from layerfair.rounds.records import (
 from layerfair.rounds.releases.records import Release
 from layerfair.rounds.stand_ins import (
     REFERENCE_RANGE,
+    RELEASE_KEYS,
     TARGETS_RANGE,
     StoredResult,
     find_target_release,
     get_references,
     get_stand_in_state,
-    get_targets,
+    get_valid_targets,
     list_member_keys,
+    read_earlier_versions,
 )
 from layerfair.server.model_context import ModelContext
 from layerfair.storage.catalog import declare_intent
@@ -89,13 +91,13 @@ async def read_task(context: ModelContext) -> tuple[StandInTask, Published, Rele
     published, live = get_record(snapshot, keys.PUBLISHED, Published), get_settings(snapshot)
     checkpoint = await read_checkpoint(context.node.network, published)
     references, release = get_references(snapshot), find_target_release(snapshot)
+    settings = build_settings(live.strategy, live.get_policy_settings())
+    earlier_versions = await read_earlier_versions(context.metadata, context.schema_version)
     task = StandInTask(
-        request_stand_in(
-            build_settings(live.strategy, live.get_policy_settings()), checkpoint.state
-        ),
+        request_stand_in(settings, checkpoint.state, earlier_versions),
         published.model.digest,
         {member_id: stored.file.object_id for member_id, stored in references.items()},
-        {member_id: stored.file.object_id for member_id, stored in get_targets(snapshot).items()},
+        {key: stored.file.object_id for key, stored in get_valid_targets(snapshot).items()},
         release.model.digest if release else None,
         get_revision(snapshot, keys.STAND_IN_REVOCATION),
     )
@@ -105,10 +107,11 @@ async def read_task(context: ModelContext) -> tuple[StandInTask, Published, Rele
 async def read_references(
     context: ModelContext, member_ids: Iterable[str]
 ) -> tuple[dict[str, bytes], dict[str, bytes]]:
-    """Return the members' reference files and target files, without deleted or lost ones."""
-    snapshot = await context.metadata.read(*chain.from_iterable(map(list_member_keys, member_ids)))
+    """Return the members' reference and target files, without deleted, lost or invalid ones."""
+    member_keys = chain.from_iterable(map(list_member_keys, member_ids))
+    snapshot = await context.metadata.read(*member_keys, *RELEASE_KEYS)
     references = {key: stored.file for key, stored in get_references(snapshot).items()}
-    targets = {key: stored.file for key, stored in get_targets(snapshot).items()}
+    targets = {key: stored.file for key, stored in get_valid_targets(snapshot).items()}
     files, contents = [*references.values(), *targets.values()], {}
     reader = await open_reader(context.node.network, [file.object_id for file in files])
 

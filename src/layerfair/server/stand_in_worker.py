@@ -2,9 +2,12 @@
 
 import asyncio
 import logging
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar
 
 import numpy as np
 
@@ -20,8 +23,9 @@ from layerfair.processes.supervision import SupervisedWorker
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.stand_in import StandInSummary
 from layerfair.protocol.stand_in_tasks import StandInResult, StandInTask
+from layerfair.rounds import keys
 from layerfair.rounds.model_store import open_model_store
-from layerfair.rounds.records import Published
+from layerfair.rounds.records import Published, get_record
 from layerfair.rounds.releases.records import Release
 from layerfair.rpc import PeerTable
 from layerfair.server import stand_in_store
@@ -32,11 +36,15 @@ from layerfair.tensors import ModelSchema
 from layerfair.tls.contexts import reload_certificates
 
 if TYPE_CHECKING:
-    from layerfair.torch.worker.solver import TaskSolver
+    from layerfair.torch.worker.task_runner import TaskRunner
 
 logger = logging.getLogger(__name__)
 
+P = ParamSpec("P")
+T = TypeVar("T")
+
 _RETRY_SECONDS = 0.2
+_MAX_RETRY_SECONDS = 60.0
 # The import of PyTorch and the computation run in a thread, and do not block the event loop.
 _MAX_BLOCKED_CPU_SECONDS = 60.0
 
@@ -78,7 +86,7 @@ async def _serve_tasks(
     node = open_node(config, table, reserved_bytes)
     store = open_model_store(node.metadata, model_name)
     context = open_model_context(node, schema, schema_version, store)
-    solver = await asyncio.to_thread(_create_solver, config)
+    runner = await asyncio.to_thread(_create_runner, config)
 
     async def complete_tasks() -> None:
         while True:
@@ -92,44 +100,93 @@ async def _serve_tasks(
     ) -> None:
         if published.lineage.schema_version != context.schema_version:
             raise UnavailableError("the model is being replaced")
-        for member_ids in solver.list_outdated_batches(task):
-            solver.add_files(task, *await stand_in_store.read_references(context, member_ids))
-        model = await _read_model(context, published)
-        needs_targets = await asyncio.to_thread(solver.select_members, task)
-        release_model = await _read_model(context, release) if needs_targets and release else None
-        target_files: dict[str, bytes] = {}
+        store = _ServerTaskStore(asyncio.get_running_loop(), context, task, published, release)
         try:
-            if release_model:
-                target_files = await asyncio.to_thread(solver.add_targets, release_model)
-            result, content = await asyncio.to_thread(solver.solve_task, task, model)
+            await asyncio.to_thread(runner.complete_task, task, store)
+        except UnavailableError:
+            raise
         except Exception as error:  # Another attempt on this version would fail in the same way.
             logger.error("version %d gets no stand-in: %r", published.version, error)
-            failed_ids = tuple(task.request.overdue_weights)
-            summary, content = StandInSummary(published.version, ()), b""
-            result = StandInResult(summary, task.digest, task.revocation_token, (), failed_ids)
-        for member_id, file in target_files.items():
-            reference_id, digest = task.reference_ids[member_id], task.release_digest or ""
-            with suppress(RequestError):  # The next task computes them again.
-                await store_targets(context, member_id, reference_id, digest, file)
-        try:
-            await stand_in_store.store_result(context, result, content)
-        except RequestError as error:
-            logger.info("the stand-in of version %d is discarded: %s", published.version, error)
+            summary, failed_ids = (
+                StandInSummary(published.version, ()),
+                task.request.overdue_weights,
+            )
+            result = StandInResult(summary, task.digest, task.revocation_token, (), (*failed_ids,))
+            await asyncio.to_thread(store.store_result, result, b"")
 
     await gather_or_cancel(
         [repeat_forever(complete_tasks, _RETRY_SECONDS), reload_certificates(config)]
     )
 
 
-def _create_solver(config: ServerConfig) -> "TaskSolver":
+def _create_runner(config: ServerConfig) -> "TaskRunner":
     import torch
 
-    from layerfair.torch.worker.solver import TaskSolver
+    from layerfair.torch.worker.task_runner import TaskRunner
 
     torch.set_num_threads(
         max(1, min(config.cpu_count or count_usable_cpus(), count_usable_cpus()) // 2)
     )
-    return TaskSolver()
+    return TaskRunner()
+
+
+@dataclass(frozen=True)
+class _ServerTaskStore:
+    """Implements `TaskStore` for a thread beside `loop`. Each failure is an UnavailableError."""
+
+    loop: asyncio.AbstractEventLoop
+    context: ModelContext
+    task: StandInTask
+    published: Published
+    release: Release | None
+
+    def read_files(self, member_ids: Iterable[str]) -> tuple[dict[str, bytes], dict[str, bytes]]:
+        return self._run_coroutine(stand_in_store.read_references(self.context, member_ids))
+
+    def fetch_model(self) -> Model:
+        return self._run_coroutine(_read_model(self.context, self.published))
+
+    def fetch_release(self, model: Model) -> Model | None:
+        if self.release is None:
+            return None
+        return self._run_coroutine(_read_model(self.context, self.release))
+
+    def read_latest_version(self) -> int:
+        snapshot = self._run_coroutine(_retry_call(self.context.metadata.read, keys.PUBLISHED))
+        return get_record(snapshot, keys.PUBLISHED, Published).version
+
+    def store_targets(self, member_id: str, content: bytes) -> bool:
+        file_ids = self.task.reference_ids[member_id], self.task.release_digest or ""
+        write = _retry_call(store_targets, self.context, member_id, *file_ids, content)
+        return self._run_coroutine(self._is_accepted(write, f"the targets of {member_id!r}"))
+
+    def store_result(self, result: StandInResult, content: bytes) -> None:
+        write = _retry_call(stand_in_store.store_result, self.context, result, content)
+        self._run_coroutine(self._is_accepted(write, "the stand-in"))
+
+    async def _is_accepted(self, write: Awaitable[None], description: str) -> bool:
+        try:
+            await write
+        except RequestError as error:
+            logger.info("version %d: discarded %s: %s", self.published.version, description, error)
+            return False
+        return True
+
+    def _run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        try:
+            return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result()
+        except Exception as error:
+            raise UnavailableError(f"{type(error).__name__}: {error}") from error
+
+
+async def _retry_call(function: Callable[P, Awaitable[T]], *args: P.args, **kwargs: P.kwargs) -> T:
+    """Outlast an election or a server's restart, which would cost the work of a whole task."""
+    deadline = time.monotonic() + _MAX_RETRY_SECONDS
+    while time.monotonic() < deadline:
+        with suppress(UnavailableError, OSError):
+            return await function(*args, **kwargs)
+        await asyncio.sleep(_RETRY_SECONDS)
+    return await function(*args, **kwargs)
 
 
 async def _read_model(context: ModelContext, published: Published | Release) -> Model:

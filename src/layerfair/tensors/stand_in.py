@@ -4,7 +4,7 @@ Measurements: journal/long-absence-designs.md.
 """
 
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
@@ -67,10 +67,12 @@ def compute_stand_in(
     references: Mapping[str, Reference],
     targets: Mapping[str, Targets],
     forward: Forward,
+    member_ids: Iterable[str] | None = None,
 ) -> StandIn:
     """Return the update for the members of `targets`, given the `forward` pass of the version.
 
-    Memory holds two gradients at a time.
+    `member_ids` selects some of them. It is consumed during the first of two equally long passes,
+    so an iterator can end it by the time. Memory holds two gradients at a time.
     """
 
     def differentiate(member_id: str) -> tuple[float, Gradients]:
@@ -79,13 +81,14 @@ def compute_stand_in(
 
     measurements: dict[str, tuple[float, float]] = {}
     failures: dict[str, str] = {}
-    for member_id in sorted(targets):
+    for member_id in targets if member_ids is None else member_ids:
         with _record_failure(failures, member_id):
             divergence, gradients = differentiate(member_id)
             if not math.isfinite(divergence + (norm := _compute_norm(gradients))):
                 raise ValueError(f"the divergence is {divergence} and its gradient's norm {norm}")
             measurements[member_id] = divergence, norm
-    summary = StandInSummary(request.version, tuple(sorted(measurements)))
+    measurements = dict(sorted(measurements.items()))
+    summary = StandInSummary(request.version, tuple(measurements))
     if not measurements:
         return StandIn(summary, {}, failures)
 

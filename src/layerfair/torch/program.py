@@ -21,6 +21,7 @@ from torch.export.graph_signature import InputKind
 
 from layerfair.client.random_state import preserve_random_state
 from layerfair.errors import InvalidModelError
+from layerfair.protocol.stand_in_tasks import decode_program_fields
 from layerfair.tensors.reference_file import MIN_ROW_COUNT
 from layerfair.torch.model_calls import Tensors, call_module, name_inputs
 from layerfair.torch.modes import use_evaluation_mode
@@ -35,7 +36,6 @@ ExampleInputs = torch.Tensor | Sequence[torch.Tensor] | Mapping[str, torch.Tenso
 _FORMAT_VERSION = 1
 # Every whole download includes the program.
 _MAX_TEXT_BYTES = 1 << 20
-_MAX_JSON_BYTES = 64 << 20
 _GET_ITEM = "getitem"
 _ENUM_TYPES = (torch.dtype, torch.layout, torch.memory_format)
 
@@ -130,9 +130,8 @@ def _decode_argument(encoded: Any, values: Mapping[str, Any]) -> Any:
 
 def decode_program(text: str) -> Program:
     try:
-        content = zlib.decompressobj().decompress(base64.b64decode(text), _MAX_JSON_BYTES)
-        program = Program(**json.loads(content))
-    except (ValueError, TypeError, zlib.error) as error:
+        program = Program(**decode_program_fields(text))
+    except (ValueError, TypeError) as error:
         raise InvalidModelError(f"the model's program is malformed: {error}") from error
     if program.format_version != _FORMAT_VERSION:
         raise InvalidModelError(

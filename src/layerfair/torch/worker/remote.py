@@ -4,8 +4,8 @@ import base64
 import json
 import logging
 import math
-from collections.abc import Mapping
-from dataclasses import asdict, replace
+from collections.abc import Iterable, Mapping
+from dataclasses import asdict, dataclass, replace
 from os import PathLike
 from threading import Event
 from typing import Any
@@ -13,7 +13,7 @@ from urllib.parse import urlencode
 
 from torch import nn
 
-from layerfair.client import ApiError, Client
+from layerfair.client import ApiError, Client, Model
 from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.stand_in import StandInRequest
@@ -23,10 +23,12 @@ from layerfair.protocol.stand_in_tasks import (
     RESULT_SIZE_HEADER,
     TARGETS_PATH,
     TASK_PATH,
+    StandInResult,
     StandInTask,
 )
 from layerfair.torch.worker.forward import open_module_forward, open_program_forward
 from layerfair.torch.worker.solver import TaskSolver
+from layerfair.torch.worker.task_runner import TaskRunner
 
 logger = logging.getLogger("layerfair.worker")
 
@@ -46,7 +48,7 @@ def run_worker(
     Each version is loaded into `model`. Without one, the program in the model file is run. The kit
     needs the role "worker" or "administrator". Several workers may run; the first result stands.
     """
-    solver = TaskSolver(model)
+    runner = TaskRunner(TaskSolver(model))
     with Client(
         kit_directory,
         retry_timeout=math.inf,
@@ -63,7 +65,8 @@ def run_worker(
         while not (stop and stop.is_set()):
             query = {"wait": _WAIT_SECONDS}
             if document := client.transport.request_json("GET", TASK_PATH, query=query):
-                _complete_task(client, solver, _parse_task(document))
+                task = _parse_task(document)
+                runner.complete_task(task, _RemoteTaskStore(client, task))
 
 
 def _parse_task(document: Mapping[str, Any]) -> StandInTask:
@@ -89,41 +92,63 @@ def _check_model(client: Client, module: nn.Module | None) -> None:
         pass
 
 
-def _complete_task(client: Client, solver: TaskSolver, task: StandInTask) -> None:
-    for member_ids in solver.list_outdated_batches(task):
-        response = client.transport.request_json(
+@dataclass(frozen=True)
+class _RemoteTaskStore:
+    """Implements `TaskStore`. The client retries each request until it has an answer."""
+
+    client: Client
+    task: StandInTask
+
+    def read_files(self, member_ids: Iterable[str]) -> tuple[dict[str, bytes], dict[str, bytes]]:
+        response = self.client.transport.request_json(
             "POST",
             REFERENCES_PATH,
-            body={"member_ids": member_ids},
+            body={"member_ids": list(member_ids)},
             required_keys=["references", "targets"],
         )
         references, targets = (
             {key: base64.b64decode(text) for key, text in response[name].items()}
             for name in ("references", "targets")
         )
-        solver.add_files(task, references, targets)
-    model = client.fetch_model()
-    if (model.version, model.digest) != (task.request.version, task.digest):
-        return
-    if solver.select_members(task):
-        if (release := client.fetch_release()) is None or release.digest != task.release_digest:
-            return
-        files = solver.add_targets(replace(model, published_weights=release.published_weights))
-        for member_id, file in files.items():
-            query = {"member_id": member_id, "reference_id": task.reference_ids[member_id]}
-            query["release_digest"] = release.digest
-            _send_file(client, f"{TARGETS_PATH}?{urlencode(query)}", file)
-    result, content = solver.solve_task(task, model)
-    document = json.dumps(asdict(result)).encode()
-    _send_file(client, RESULT_PATH, document + content, {RESULT_SIZE_HEADER: str(len(document))})
+        return references, targets
+
+    def fetch_model(self) -> Model | None:
+        model, task = self.client.fetch_model(), self.task
+        return (
+            model if (model.version, model.digest) == (task.request.version, task.digest) else None
+        )
+
+    def fetch_release(self, model: Model) -> Model | None:
+        release = self.client.fetch_release()
+        if release is None or release.digest != self.task.release_digest:
+            return None
+        return replace(model, published_weights=release.published_weights)
+
+    def read_latest_version(self) -> int:
+        return int(self.client.get_status()["published_version"])
+
+    def store_targets(self, member_id: str, content: bytes) -> bool:
+        query = {
+            "member_id": member_id,
+            "reference_id": self.task.reference_ids[member_id],
+            "release_digest": self.task.release_digest,
+        }
+        return _send_file(self.client, f"{TARGETS_PATH}?{urlencode(query)}", content)
+
+    def store_result(self, result: StandInResult, content: bytes) -> None:
+        document = json.dumps(asdict(result)).encode()
+        headers = {RESULT_SIZE_HEADER: str(len(document))}
+        _send_file(self.client, RESULT_PATH, document + content, headers)
 
 
 def _send_file(
     client: Client, path: str, content: bytes, headers: Mapping[str, str] | None = None
-) -> None:
+) -> bool:
     try:
         client.transport.send_change("PUT", path, content, headers)
     except ApiError as error:
         if error.code != "conflict":
             raise
         logger.info("PUT %s was refused as outdated: %s", path, error)
+        return False
+    return True

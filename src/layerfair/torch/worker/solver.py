@@ -1,14 +1,13 @@
 """Turn a task into a result and an update file, with no I/O."""
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 
 import numpy as np
 from torch import nn
 
-from layerfair._support.text import format_count
 from layerfair.client import Model
 from layerfair.client.delta_file import create_delta_file
 from layerfair.errors import InvalidUpdateError
@@ -18,7 +17,12 @@ from layerfair.tensors.gradients import Delta
 from layerfair.tensors.reference_file import Reference, decode_reference
 from layerfair.tensors.stand_in import Forward, compute_missing_targets, compute_stand_in
 from layerfair.tensors.stand_in_selection import select_members
-from layerfair.tensors.stand_in_targets import Targets, decode_targets, encode_targets
+from layerfair.tensors.stand_in_targets import (
+    Targets,
+    compute_row_seed,
+    decode_targets,
+    encode_targets,
+)
 from layerfair.torch.worker.forward import open_module_forward, open_program_forward
 
 logger = logging.getLogger("layerfair.worker")
@@ -37,6 +41,8 @@ class TaskSolver:
     # By member, `_get_file_ids` of the task for which its files were read.
     _file_ids: dict[str, tuple[str | None, ...]] = field(default_factory=dict)
     _selected_ids: list[str] = field(default_factory=list)
+    # By member, the latest version whose stand-in included it, or failed on it.
+    _measured_versions: dict[str, int] = field(default_factory=dict)
     _failures: dict[str, str] = field(default_factory=dict)
     _logged_ids: set[str] = field(default_factory=set)
 
@@ -64,24 +70,56 @@ class TaskSolver:
 
     def select_members(self, task: StandInTask) -> bool:
         """Return whether a member needs targets, so that `add_targets` must follow."""
-        self._selected_ids, self._failures = select_members(task.request, self._references), {}
+        # A task may end early. Each member then has its turn, in an order unrelated to the IDs'.
+        self._selected_ids = sorted(
+            select_members(task.request, self._references),
+            key=lambda key: (self._measured_versions.get(key, -1), compute_row_seed(key)),
+        )
+        self._failures = {}
         return task.release_digest is not None and not self._targets.keys() >= {*self._selected_ids}
 
-    def add_targets(self, release: Model) -> dict[str, bytes]:
-        """Compute the missing targets, and return their files for the servers."""
-        missing = {k: self._references[k] for k in self._selected_ids if k not in self._targets}
+    def add_targets(
+        self,
+        release: Model,
+        store_targets: Callable[[str, bytes], bool],
+        should_stop: Callable[[], bool] = lambda: False,
+    ) -> int:
+        """Compute the missing targets, and return how many `store_targets` has accepted."""
+        missing_ids = [key for key in self._selected_ids if key not in self._targets]
+        stored_count = 0
         with self._open_forward(release) as forward:
-            targets, self._failures = compute_missing_targets(missing, forward)
-        self._targets |= targets
-        for member_id in targets:  # The next task reads what the servers have accepted.
-            self._file_ids.pop(member_id, None)
-        return {member_id: encode_targets(array) for member_id, array in targets.items()}
+            for member_id in missing_ids:
+                reference = {member_id: self._references[member_id]}
+                targets, failures = compute_missing_targets(reference, forward)
+                self._failures |= failures
+                if targets and store_targets(member_id, encode_targets(targets[member_id])):
+                    self._targets |= targets
+                    self._file_ids.pop(member_id, None)  # The next task has their ID.
+                    stored_count += 1
+                if should_stop():
+                    break
+        return stored_count
 
-    def solve_task(self, task: StandInTask, model: Model) -> tuple[StandInResult, bytes]:
-        """`model` is the task's version. The file is empty if no member gets a stand-in."""
-        targets = {key: self._targets[key] for key in self._selected_ids if key in self._targets}
+    def solve_task(
+        self, task: StandInTask, model: Model, should_stop: Callable[[int], bool] = lambda _: False
+    ) -> tuple[StandInResult, bytes]:
+        """`model` is the task's version. The file is empty if no member gets a stand-in.
+
+        `should_stop` gets the number of members so far, and ends the first half of the work.
+        """
+        member_ids = [key for key in self._selected_ids if key in self._targets]
+
+        def iterate_members() -> Iterator[str]:
+            for count, member_id in enumerate(member_ids, 1):
+                self._measured_versions[member_id] = model.version
+                yield member_id
+                if should_stop(count):
+                    return
+
         with self._open_forward(model) as forward:
-            stand_in = compute_stand_in(task.request, self._references, targets, forward)
+            stand_in = compute_stand_in(
+                task.request, self._references, self._targets, forward, iterate_members()
+            )
         failures = self._failures | stand_in.failures
         for member_id in sorted(failures.keys() - self._logged_ids):
             logger.warning("%r has no stand-in: %.500s", member_id, failures[member_id])
@@ -93,11 +131,6 @@ class TaskSolver:
             task.revocation_token,
             tuple(sorted((overdue_ids & self._references.keys()).difference(self._selected_ids))),
             tuple(sorted((overdue_ids - self._references.keys()) | failures.keys())),
-        )
-        logger.info(
-            "version %d: the stand-in represents %s",
-            model.version,
-            format_count(len(stand_in.summary.member_ids), "member"),
         )
         if not stand_in.summary.member_ids:
             return result, b""

@@ -16,7 +16,8 @@ const MISSING_STAND_IN_CAUSES = {
   similar_member_attends:
     "members with similar inputs attend, which helps only if their labels follow the same rule",
   no_reference: "no reference was sent",
-  no_release: "the model has no release yet",
+  no_release: "training descends from no release yet",
+  expired: "the history has expired, or the strategy keeps none",
   no_program: "no worker runs, and the model file has no program",
   no_pytorch: "no worker runs, and the coordinator lacks PyTorch",
   worker_late: "the worker has not finished in time",
