@@ -1,7 +1,6 @@
 """The servers' side of a stand-in worker's work: its task, the references, and its result."""
 
 import asyncio
-import os
 import time
 from collections.abc import Iterable
 from contextlib import suppress
@@ -10,6 +9,7 @@ from itertools import chain
 import numpy as np
 
 from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.memory import create_memory_file
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation import request_stand_in
 from layerfair.compute.row_objects import create_row_reference, get_row_encoding
@@ -184,7 +184,7 @@ async def _store_row(
     revisions: dict[str, int],
 ) -> bool:
     node, schema = context.node, await context.admission_schema.read_schema()
-    with open(os.memfd_create("stand-in"), "wb", buffering=0) as memory:
+    with open(create_memory_file("stand-in"), "wb", buffering=0) as memory:
         await asyncio.to_thread(memory.write, content)
         file = UpdateFile(
             schema, view_weights(np.frombuffer(content, np.uint8))[1], memory.fileno()
