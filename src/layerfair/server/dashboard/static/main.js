@@ -10,7 +10,12 @@ import {
 } from "./api.js";
 import { getElement } from "./dom.js";
 import { capitalizeText } from "./format.js";
-import { initializeModelSelector } from "./model-selector.js";
+import {
+  initializeModelSelector,
+  isModelRefused,
+  refreshModels,
+  renderModelRefusal,
+} from "./model-selector.js";
 import { initializeMembers } from "./page-members.js";
 import { loadReports } from "./reports.js";
 import { initializeToolbar, renderPage } from "./shell.js";
@@ -123,9 +128,12 @@ async function refreshStatus() {
     renderStatus(state);
     setError("statusError", null);
     if (reportController === null) refreshReports(MAX_REPORT_AGE_MILLISECONDS);
+    refreshModels();
   } catch (error) {
     state.readiness = await requestReadiness();
+    const isRefused = await isModelRefused(error);
     setError("statusError", error);
+    if (isRefused) renderModelRefusal(error);
   }
   isStatusRequested = false;
   if (!document.hidden) statusTimer = setTimeout(refreshStatus, REFRESH_MILLISECONDS);
@@ -162,7 +170,7 @@ async function signIn(event) {
   try {
     await requestJson("status");
   } catch (error) {
-    return showSignIn(error.message);
+    if (!(await isModelRefused(error))) return showSignIn(error.message);
   }
   getElement("credential").value = "";
   startApplication();

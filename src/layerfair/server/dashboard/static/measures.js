@@ -15,6 +15,7 @@ export const SCORE_LABELS = {
   recall: "Recall",
   precision: "Precision",
 };
+export const RECALL_AT_RATE_PATTERN = /^recall_at_(0\.\d+)$/;
 const INTERVAL_FIELDS = {
   accuracy: "confidence_interval",
   balanced_accuracy: "balanced_confidence_interval",
@@ -40,7 +41,7 @@ function getOwnProperty(object, name) {
 
 /** Returns the name of a primary metric for use within a sentence, as the command line does. */
 export function describeMetric(name) {
-  const rate = name.match(/^recall_at_(0\.\d+)$/)?.[1];
+  const rate = name.match(RECALL_AT_RATE_PATTERN)?.[1];
   if (rate) return `recall at an alert rate of ${Number(`${rate}e2`)}%`;
   return name === "auc" ? "AUC" : name.replaceAll("_", " ");
 }

@@ -1,5 +1,6 @@
 // The searchable, sortable table of members.
 
+import { MODEL_NAME } from "./api.js";
 import { createCell, createEmptyRow, createRow } from "./components.js";
 import { downloadCsv } from "./csv.js";
 import { createElement, getElement, setChildren, updateChildren } from "./dom.js";
@@ -128,9 +129,10 @@ function changeSelection(changes) {
 /** Saves the matching rows of all pages. It sends no request, so it also works in an outage. */
 function downloadTable(hasTextIds) {
   const { roundNumber, columns } = table;
+  const modelPrefix = MODEL_NAME && MODEL_NAME !== "default" ? `${MODEL_NAME}-` : "";
   const fields = columns.flatMap((column) => Object.entries(column.csvFields ?? {}));
   downloadCsv(
-    `layerfair-round-${roundNumber}.csv`,
+    `layerfair-${modelPrefix}round-${roundNumber}.csv`,
     ["round_number", ...fields.map(([header]) => header)],
     listMatches(readSelection()).map((standing) => [
       roundNumber,

@@ -3,7 +3,7 @@
 import { createBadge } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { capitalizeText, formatAge, formatCount, formatPercent, formatScore } from "./format.js";
-import { SCORE_LABELS, describeMetric } from "./measures.js";
+import { RECALL_AT_RATE_PATTERN, SCORE_LABELS, describeMetric } from "./measures.js";
 import { isInRanges } from "./round-numbers.js";
 import { describeLastKnownScores } from "./standings.js";
 
@@ -23,7 +23,7 @@ function describeOwnResult(result, metric) {
       .filter(([name]) => result[name] != null)
       .map(([name, label]) => `${label.toLowerCase()} ${formatPercent(result[name])}`),
     ...[...Object.entries(result.metrics ?? {}), ["loss", result.loss]].map(([name, value]) =>
-      name === metric
+      name === metric || RECALL_AT_RATE_PATTERN.test(name)
         ? `${describeMetric(name)} ${formatPercent(value)}`
         : `${name} ${formatScore(value)}`,
     ),

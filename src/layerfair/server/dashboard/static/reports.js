@@ -1,7 +1,7 @@
 // Loads the reports that a view needs, reusing what cannot have changed.
 
 import { requestJson } from "./api.js";
-import { subtractRounds } from "./round-numbers.js";
+import { listDiscardedRanges, subtractRounds } from "./round-numbers.js";
 
 // Late evaluations revise a report until it is archived, within this many rounds plus the
 // staleness limit.
@@ -67,20 +67,23 @@ async function loadCached(name, key, maxAgeMilliseconds, load) {
   return value;
 }
 
-/** A candidate's report is final, but that of a released version gains later evaluations. */
+/** A released version's report gains later evaluations, and an erasure changes any report. */
 async function loadReleases(page, { current, last_candidate: last }, maxAgeMilliseconds, signal) {
   const loadList = (name, latest, maxAge) =>
     loadCached(name, JSON.stringify({ ...latest, age_seconds: null }), maxAge, async (previous) =>
       keepIfEqual(previous, latest ? (await requestJson(name, signal))[name] : []),
     );
-  const loadCandidate = () => findReport(`candidates/${last.number}`, signal);
+  const loadCandidate = async (previous) =>
+    keepIfEqual(previous, await findReport(`candidates/${last.number}`, signal));
   const isReleasePage = page === "releases";
   const [releases, candidates, lastCandidate] = await Promise.all([
     isReleasePage || HISTORY_PAGES.includes(page)
       ? loadList("releases", current, isReleasePage ? maxAgeMilliseconds : Infinity)
       : null,
     isReleasePage ? loadList("candidates", last, Infinity) : null,
-    isReleasePage && last ? loadCached("candidate", last.number, Infinity, loadCandidate) : null,
+    isReleasePage && last
+      ? loadCached("candidate", last.number, maxAgeMilliseconds, loadCandidate)
+      : null,
   ]);
   return { releases, candidates, lastCandidate };
 }
@@ -114,10 +117,13 @@ async function listRefusedMembers(status, signal) {
 export async function loadReports(view, status, maxAgeMilliseconds, signal) {
   const scope = `${status.deployment_id} ${status.settings.report_visibility}`;
   if (scope !== cache.scope) cache = { scope, entries: new Map() };
+  // The status lists the discarded versions only of the current model.
+  const earlierRestores = status.restores.filter(([first]) => first < status.replacement_version);
   const [skippedRanges, discardedRanges] = await Promise.all(
-    ["skipped_versions", "discarded_versions"].map((name) =>
-      loadCached(name, String(status[name]), Infinity, () => status[name]),
-    ),
+    Object.entries({
+      skipped: status.skipped_versions,
+      discarded: [...listDiscardedRanges(earlierRestores), ...status.discarded_versions],
+    }).map(([name, ranges]) => loadCached(name, String(ranges), Infinity, () => ranges)),
   );
   const findEarlier = (number, count) => Math.max(1, subtractRounds(number, count, skippedRanges));
   const lastRound = status.committed_version;

@@ -19,3 +19,15 @@ export function subtractRounds(number, count, skippedRanges) {
     number - count,
   );
 }
+
+/** Returns the ranges that `restores`, which are [version, restored version], left discarded. */
+export function listDiscardedRanges(restores) {
+  const ranges = [];
+  let lastAncestor = Infinity;
+  for (const [version, restoredVersion] of restores.toReversed()) {
+    if (version > lastAncestor) continue;
+    ranges.push([restoredVersion + 1, version - 1]);
+    lastAncestor = restoredVersion;
+  }
+  return ranges;
+}
