@@ -80,3 +80,14 @@ def test_value_larger_than_an_etcd_entry_survives_a_restart_and_is_collected(clu
     assert use_store(cluster, lambda store: store.read("test")).get("test").value == second
     use_store(cluster, lambda store: store.commit(Transaction(deletes=["test"])))
     wait_until(lambda: list_value_objects(cluster) == other_objects)
+
+
+def test_many_medium_values_fit_one_transaction(cluster):
+    puts = {f"medium/{index}": b"%d" % (index % 10) * 250_000 for index in range(40)}
+    assert use_store(cluster, lambda store: store.commit(Transaction(puts=puts)))
+    snapshot = use_store(cluster, lambda store: store.read(*puts))
+    assert {entry.key: entry.value for entry in snapshot.list("medium/")} == puts
+    assert use_store(cluster, lambda store: store.commit(Transaction(deletes=list(puts))))
+    wait_until(
+        lambda: not any(b"medium/" in e.value for e in read_metadata(cluster).list("value-"))
+    )

@@ -95,12 +95,17 @@ def check_addition(snapshot: Snapshot, record: ModelRecord) -> None:
     _check_member_ids(snapshot, record.member_ids)
 
 
-def add_model(arguments: object, record: ModelRecord, addition: StoredAddition | None) -> Action:
-    """Without `addition`, this only repeats the outcome of an earlier attempt or refuses."""
+def refuse_addition(arguments: object, error: Exception) -> Action:
+    def plan_change(snapshot: Snapshot) -> Change:
+        raise error
 
+    return Action("model.add", arguments, [], plan_change)
+
+
+def add_model(arguments: object, record: ModelRecord, addition: StoredAddition) -> Action:
     def plan_change(snapshot: Snapshot) -> Change:
         check_addition(snapshot, record)
-        if addition is None or addition.other_names != list_model_names(snapshot, False):
+        if addition.other_names != list_model_names(snapshot, False):
             raise UnavailableError("another model was added or retired meanwhile")
         if not addition.enrollments.items() <= list_enrollments(snapshot).items():
             raise UnavailableError("a member was revoked while its stored update was being copied")
@@ -111,7 +116,7 @@ def add_model(arguments: object, record: ModelRecord, addition: StoredAddition |
         details = {"model": record.name, **addition.details}
         return Change(addition.intent.extend(transaction), details)
 
-    ranges = [*ADDITION_RANGES, *(addition.intent.keys[:1] if addition else ())]
+    ranges = (*ADDITION_RANGES, addition.intent.keys[0])
     return Action("model.add", arguments, ranges, plan_change)
 
 

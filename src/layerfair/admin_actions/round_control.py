@@ -12,19 +12,21 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.aborts import list_abort_check_ranges, refuse_abortable_version
 from layerfair.rounds.last_known import LastKnownByVersion
-from layerfair.rounds.receipts import REJECTED_ROUND_REASON
+from layerfair.rounds.receipts import REJECTED_ROUND_REASON, derive_outcome
 from layerfair.rounds.records import (
     LiveSettings,
     OpenRound,
     Published,
     Replacement,
     RetainedVersion,
+    Update,
     find_record,
     get_configured_settings,
     get_overrides,
     get_record,
     get_revisions,
     get_settings,
+    list_records,
 )
 from layerfair.rounds.releases.transitions import (
     CHANGE_RANGES,
@@ -111,7 +113,7 @@ def reject_round(number: int) -> Action:
     whichever of the two comes second fails.
     """
     rejections_key = keys.build_key(keys.REJECTIONS, number)
-    admissions = keys.build_range(keys.ADMISSIONS, number, keys_only=True)
+    admissions = keys.build_range(keys.ADMISSIONS, number)
     compared_keys = (keys.PUBLISHED, keys.OPEN_ROUND, rejections_key)
 
     def plan_change(snapshot: Snapshot) -> Change | None:
@@ -130,9 +132,11 @@ def reject_round(number: int) -> Action:
             )
         if snapshot.get(rejections_key):
             return None
-        member_ids = [keys.parse_last_part(entry.key) for entry in snapshot.list(admissions.key)]
-        reasons = dict.fromkeys(member_ids, REJECTED_ROUND_REASON)
-        details = {"round_number": number, "update_count": len(member_ids)}
+        reasons = {
+            update.member_id: derive_outcome(update, 0, {}).receipt.reason or REJECTED_ROUND_REASON
+            for update in list_records(snapshot, admissions.key, Update)
+        }
+        details = {"round_number": number, "update_count": len(reasons)}
         if open_round.restoring_version is not None:
             details["cancelled_rollback_version"] = open_round.restoring_version
         puts = {rejections_key: encode_json(reasons)}

@@ -24,7 +24,8 @@ def derive_outcome(
     reason = rejections.get(update.member_id)
     if update.superseded_by is not None:
         reason = f"{SUPERSEDED_PREFIX}{update.superseded_by!r} in the same round"
-    if update.is_revoked:  # Known at once, so that a member that is added again sends another.
+    # Known at once, so that a member that is added again sends another. The first reason stays.
+    if update.is_revoked and reason != REJECTED_ROUND_REASON:
         reason = f"member {update.member_id!r} was removed"
     if reason is not None:
         receipt = Receipt(update.update_id, "rejected", update.round_number, reason)

@@ -184,7 +184,11 @@ def _find_last_evaluated_versions(
 ) -> dict[str, int]:
     """Return the latest version that each member evaluated, even if it failed or was discarded."""
     commitment = previous.commitment if previous else None
-    versions = dict(commitment.last_evaluated_versions) if commitment else {}
+    versions = {}
+    if commitment:
+        known = commitment.last_known
+        versions = {key: scores.version for key, scores in known.items() if scores}
+        versions |= commitment.last_evaluated_versions
     versions |= dict.fromkeys(record.evaluations, record.number - 1)
     for entry in evaluations:
         versions[entry.member_id] = max(entry.version, versions.get(entry.member_id, 0))

@@ -3,7 +3,8 @@
 import asyncio
 import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -16,7 +17,7 @@ from layerfair.backup.seal_order import SealOrder
 from layerfair.compute.row_objects import create_row_reference, get_row_encoding
 from layerfair.coordinator.fenced_term import read_checkpoint
 from layerfair.coordinator.retention import get_intent_check_seconds
-from layerfair.errors import RequestError
+from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.model_store import open_model_store
@@ -100,14 +101,19 @@ async def _copy_objects(
     await gather_or_cancel(map(copy_object, sources))
 
 
+@asynccontextmanager
+async def keep_first_outcome(node: Node, arguments: object, origin: Origin) -> AsyncIterator[None]:
+    """If the block fails, repeat the outcome of an earlier attempt, or else store its refusal."""
+    try:
+        yield
+    except (RequestError, UnavailableError) as error:
+        await apply_action(node.metadata, models.refuse_addition(arguments, error), origin)
+
+
 async def add_model(node: Node, new: NewModel, arguments: object, origin: Origin) -> None:
     ranges = (*models.ADDITION_RANGES, keys.SEAL_ORDER, keys.build_range(OBJECT_PREFIX))
     snapshot = await read_all_models(node.metadata, ranges, (keys.OPEN_ROUND, *keys.SETTINGS_KEYS))
-    try:
-        models.check_addition(snapshot, new.record)
-    except RequestError:  # An earlier attempt of this request may have added it.
-        await apply_action(node.metadata, models.add_model(arguments, new.record, None), origin)
-        return
+    models.check_addition(snapshot, new.record)
     configured = get_configured_settings(snapshot)
     overrides = parse_overrides(configured, new.settings)
     member_ids = _list_eligible_ids(snapshot, new.record.member_ids)

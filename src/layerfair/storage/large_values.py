@@ -14,6 +14,7 @@ from dataclasses import replace
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.metadata import RECHECK_SECONDS, MetadataStore, Range, Snapshot, Transaction
+from layerfair.metadata.store import MAX_TRANSACTION_BYTES
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.layout import ObjectReference, create_reference
@@ -24,10 +25,26 @@ from layerfair.storage.writer import create_memory_source, write_object
 MAX_VALUE_BYTES = 256 * 1024
 OWNER_PREFIX = "value-owner/"  # The key that points to an object, by object ID
 _POINTER_PREFIX = b"\0zlib-object-v1 "  # Every other value is text.
+# The rest of a transaction is for the pointers, their records and the checksums.
+_MAX_INLINE_BYTES = MAX_TRANSACTION_BYTES - (1 << 20)
+_MIN_OBJECT_BYTES = 8 * 1024
 _CACHED_VALUE_COUNT = 4
+_MAX_CACHE_BYTES = 32 << 20  # For further values, such as many models' lists of members.
 _MAX_RELEASE_COUNT = 1000
 _DEPLOYMENT_KEY, _PUBLISHED_KEY = "deployment", "published"
 _FIRST_CHECKSUM_FORMAT = 4
+
+
+def _select_large_keys(transaction: Transaction) -> list[str]:
+    """Return the keys of the large values, and of as many next largest as must make room."""
+    puts, selected = transaction.puts, []
+    excess_bytes = transaction.count_bytes() - _MAX_INLINE_BYTES
+    min_size = _MIN_OBJECT_BYTES if excess_bytes > 0 else MAX_VALUE_BYTES
+    for key in sorted((k for k in puts if len(puts[k]) > min_size), key=lambda k: -len(puts[k])):
+        if excess_bytes > 0 or len(puts[key]) > MAX_VALUE_BYTES:
+            selected.append(key)
+            excess_bytes -= len(puts[key])
+    return selected
 
 
 class LargeValueStore:
@@ -49,8 +66,7 @@ class LargeValueStore:
 
     async def commit(self, transaction: Transaction) -> int | None:
         puts = dict(transaction.puts)
-        large_keys = [key for key, value in puts.items() if len(value) > MAX_VALUE_BYTES]
-        if not large_keys:
+        if not (large_keys := _select_large_keys(transaction)):
             return await self.backend.commit(await self._request_checksums(transaction))
         contents = {}
         for key in large_keys:
@@ -113,10 +129,11 @@ class LargeValueStore:
         return value
 
     def _cache_value(self, pointer: bytes, value: bytes) -> None:
-        """Insert `value`, and evict the least recently used one."""
+        """Insert `value`, and evict the least recently used ones."""
         self._value_by_pointer[pointer] = value
-        if len(self._value_by_pointer) > _CACHED_VALUE_COUNT:
-            del self._value_by_pointer[next(iter(self._value_by_pointer))]
+        cache = self._value_by_pointer
+        while len(cache) > _CACHED_VALUE_COUNT and sum(map(len, cache.values())) > _MAX_CACHE_BYTES:
+            del cache[next(iter(cache))]
 
 
 async def release_replaced_values(

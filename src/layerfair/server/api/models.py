@@ -35,7 +35,7 @@ from layerfair.server.api.parsing import (
     read_body,
 )
 from layerfair.server.api.served_model import SERVED_MODELS
-from layerfair.server.model_addition import NewModel, add_model
+from layerfair.server.model_addition import NewModel, add_model, keep_first_outcome
 from layerfair.server.node import NODE
 from layerfair.storage.reader import read_object
 from layerfair.tensors.model_file import import_weights, map_weights
@@ -88,10 +88,14 @@ async def put_model(request: web.Request) -> web.Response:
             "invalid_request", "source excludes a model file, layers, buffers and frozen"
         )
     else:
-        async with hold_objects(request.app[NODE].metadata) as narrow_hold:
+        node, arguments = request.app[NODE], [record.name, options.model_dump()]
+        async with (
+            keep_first_outcome(node, arguments, origin),
+            hold_objects(node.metadata) as narrow_hold,
+        ):
             new = await _read_source(request, record, options.source, options)
             await narrow_hold()
-            await add_model(request.app[NODE], new, [record.name, options.model_dump()], origin)
+            await add_model(node, new, arguments, origin)
     entry = await read_request_entry(request.app[NODE].metadata, origin.request_id)
     return web.json_response(entry.details)
 
@@ -115,7 +119,8 @@ async def _add_uploaded_model(
             raise RequestError("invalid_request", f"cannot use the model file: {error}") from None
         await upload.spool.verify_content()
         arguments = [record.name, new.digest, options.model_dump()]
-        await add_model(request.app[NODE], new, arguments, origin)
+        async with keep_first_outcome(request.app[NODE], arguments, origin):
+            await add_model(request.app[NODE], new, arguments, origin)
 
 
 def _select_version(snapshot: Snapshot, source: documents.ModelSource) -> int:
