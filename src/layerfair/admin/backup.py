@@ -288,4 +288,11 @@ def _write_backup(
 def verify_backup(directory: Path, on_progress: ProgressCallback) -> Backup:
     backup = open_backup(directory)
     list(map_objects(backup.get_verified_path, backup.manifest.objects, on_progress))
+    for snapshot in backup.manifest.build_model_snapshots().values():
+        model = get_record(snapshot, keys.PUBLISHED, Published).model
+        if backup.digests.get(name := get_object_name(model.reference)) not in (None, model.digest):
+            raise ConfigurationError(
+                f"{directory / name} is not the model that the servers published. A proxy may have "
+                "answered in their place while the backup was taken; take another backup"
+            )
     return backup

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from layerfair._support.files import sync_descriptor
 from layerfair.client.call import Call
+from layerfair.client.errors import create_proxy_failure
 from layerfair.client.transport import Transport
 
 _BLOCK_BYTES = 1 << 20
@@ -30,6 +31,11 @@ def stream_download(
             f"{target}?offset={offset}&request_id={request_id}",
             stall_timeout=_STALL_TIMEOUT_SECONDS,
         ) as connection:
+            # Nothing else would notice a proxy's page, since an object has no published digest.
+            response = connection.response
+            is_binary = response.headers.get_content_type() == "application/octet-stream"
+            if not is_binary or response.length not in (None, size - offset):
+                raise create_proxy_failure(response.status, connection.read_body())
             while offset < size:
                 write(block := buffer[: connection.read_into(buffer[: size - offset])])
                 digest.update(block)
