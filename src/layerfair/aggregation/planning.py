@@ -3,10 +3,10 @@
 import math
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import TypeVar
 
 from layerfair.aggregation.buffer_weights import compute_buffer_weights
 from layerfair.aggregation.buffers import advance_buffers, collect_buffer_outliers
+from layerfair.aggregation.member_state import remove_members
 from layerfair.aggregation.policies.blocking import collect_blocked_layers
 from layerfair.aggregation.policies.contradictions import record_alignments
 from layerfair.aggregation.policies.history import (
@@ -44,8 +44,6 @@ from layerfair.aggregation.records import (
     UpdateSummary,
 )
 from layerfair.aggregation.settings import AggregationSettings
-
-T = TypeVar("T")
 
 
 def plan_round(
@@ -185,18 +183,9 @@ def _collect_reports(
 def _remove_members(
     state: AggregatorState, removed_ids: set[str], revoked_ids: set[str]
 ) -> AggregatorState:
-    def filter_members(values: dict[str, T]) -> dict[str, T]:
-        return {key: value for key, value in values.items() if key not in revoked_ids}
-
+    state = remove_members(state, revoked_ids)
     updates = {key: row for key, row in state.history.updates.items() if key not in removed_ids}
-    return replace(
-        state,
-        losses=filter_members(state.losses),
-        guard=replace(state.guard, failures=filter_members(state.guard.failures)),
-        history=replace(state.history, updates=updates),
-        norms=replace(state.norms, update_norms=filter_members(state.norms.update_norms)),
-        suspects=filter_members(state.suspects),
-    )
+    return replace(state, history=replace(state.history, updates=updates))
 
 
 def _find_rejection(
