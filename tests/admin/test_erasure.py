@@ -262,3 +262,20 @@ def test_only_the_frames_of_archived_releases_that_name_the_member_are_rewritten
     rewritten = rewrite_segment(keys.RELEASE_ARCHIVE, create_segment(NAME), {NAME: "x"})
     assert rewritten == create_segment("x")
     assert rewrite_segment(keys.RELEASE_ARCHIVE, rewritten, {NAME: "x"}) is None
+
+
+def test_paused_model_does_not_delay_the_erasure_of_an_absentee(cluster, tmp_path):
+    add_member(cluster)
+    member = RawApi(cluster.member_kits["member-001"])
+    member.wait_for_report(member.complete_round().version)
+    before = fetch_json(cluster.admin_kit, "/v1/reports/1")
+    run_command(cluster.admin_kit, "member", "erase", NAME, "--yes")
+    wait_until(lambda: get_erasure(cluster.admin_kit)["pending_reasons"])
+    run_command(cluster.admin_kit, "cluster", "pause")
+    wait_until(lambda: get_erasure(cluster.admin_kit)["finished_at"])
+    assert list_naming_parts(cluster.admin_kit, tmp_path / "after") == []
+    wait_until(lambda: NAME not in fetch_json(cluster.admin_kit, "/v1/reports/1")["members"])
+    assert fetch_json(cluster.admin_kit, "/v1/reports/1")["headline"] == before["headline"]
+    run_command(cluster.admin_kit, "cluster", "resume")
+    member.wait_for_report(member.complete_round().version)
+    assert list_naming_parts(cluster.admin_kit, tmp_path / "resumed") == []

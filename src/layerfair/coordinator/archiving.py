@@ -65,6 +65,7 @@ async def archive_rounds(term: Term) -> NextWork:
     await confirm_snapshot(term.network, snapshot)
     content, update_keys = await asyncio.to_thread(encode_rounds, snapshot, numbers)
     deletion = Transaction(
+        get_revisions(snapshot, *round_keys),  # An erasure rewrites those of a paused model.
         deletes=round_keys + update_keys[:_MAX_DELETES],
         delete_prefixes=[key_range.key for key_range in evaluations],
     )

@@ -132,6 +132,17 @@ def plan_rewrite(
     return transactions
 
 
+def plan_absentee_rewrite(snapshot: Snapshot, pseudonyms: Mapping[str, str]) -> list[Transaction]:
+    """Rewrite the rounds for the members that have no update or evaluation in `snapshot`."""
+    prefixes = ROUND_RECORD_TYPES.keys() - {keys.ROUNDS}
+    absentees = {
+        key: pseudonym
+        for key, pseudonym in pseudonyms.items()
+        if not any(any(iterate_naming_keys(snapshot, p, {key: pseudonym})) for p in prefixes)
+    }
+    return plan_rewrite(snapshot, keys.ROUNDS, absentees) if absentees else []
+
+
 def plan_audit_rewrite(snapshot: Snapshot, pseudonyms: Mapping[str, str]) -> list[Transaction]:
     """Rewrite the details of the audit entries, and the refusals that are stored for retries."""
     transactions = []

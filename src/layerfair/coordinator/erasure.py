@@ -29,10 +29,12 @@ from layerfair.rounds.records import (
     Archive,
     ArchiveSegment,
     Checkpoint,
+    OpenRound,
     Published,
     find_record,
     get_record,
     get_revisions,
+    get_settings,
 )
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.confirmation import confirm_snapshot
@@ -42,6 +44,13 @@ from layerfair.storage.writer import create_memory_source, write_object
 
 # Finding a member in the recent rounds reads all of them, which can be tens of megabytes.
 _RECHECK_SECONDS = 1800.0
+
+
+def _is_at_rest(snapshot: Snapshot) -> bool:
+    """Return whether the model is paused, and every closed round is committed."""
+    open_number = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number
+    is_committed = get_record(snapshot, keys.COMMITTED, int) == open_number - 1
+    return is_committed and get_settings(snapshot).paused
 
 
 @dataclass
@@ -61,6 +70,7 @@ class Eraser:
         reasons: dict[str, list[str]] = {member_id: [] for member_id in erasures}
         watched_keys = [keys.ERASURES, keys.MODELS]
         for name in active_names:
+            await self._rewrite_paused_rounds(name, erasures)
             has_history, has_rounds = await self._find_active_members(name, erasures)
             for member_id in has_history:
                 reasons[member_id].append(
@@ -69,9 +79,8 @@ class Eraser:
             for member_id in has_rounds:
                 reasons[member_id].append(f"model {name!r} must archive the rounds that name it")
             if has_history or has_rounds:
-                watched_keys.append(
-                    scope_key(name, keys.PUBLISHED if has_history else keys.ARCHIVE)
-                )
+                awaited_key = keys.PUBLISHED if has_history else keys.ARCHIVE
+                watched_keys += [scope_key(name, key) for key in (awaited_key, keys.SETTINGS)]
         ready = {key: erasure.pseudonym for key, erasure in erasures.items() if not reasons[key]}
         if ready:
             changes = [await self._rewrite_model(n, n in active_names, ready) for n in names]
@@ -100,6 +109,18 @@ class Eraser:
         snapshot = await self.term.metadata.read(*scope_ranges(name, ranges))
         await confirm_snapshot(self.term.network, snapshot)
         return select_model(snapshot, name)
+
+    async def _rewrite_paused_rounds(self, name: str, erasures: Mapping[str, Erasure]) -> None:
+        """Rewrite the rounds that only list a member as absent. A paused model archives none."""
+        state_keys = (keys.COMMITTED, keys.OPEN_ROUND, *keys.SETTINGS_KEYS)
+        if not _is_at_rest(await self._read_model(name, *state_keys)):
+            return
+        ranges = map(keys.build_range, records.ROUND_RECORD_TYPES)
+        if not _is_at_rest(snapshot := await self._read_model(name, *state_keys, *ranges)):
+            return
+        pseudonyms = {member_id: erasure.pseudonym for member_id, erasure in erasures.items()}
+        rewrites = await asyncio.to_thread(records.plan_absentee_rewrite, snapshot, pseudonyms)
+        await self._commit_each(scope_transaction(name, rewrite) for rewrite in rewrites)
 
     async def _read_latest_checkpoint(self, name: str) -> Checkpoint:
         async def read_published() -> Published:
