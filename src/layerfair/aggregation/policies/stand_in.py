@@ -38,8 +38,9 @@ def request_stand_in(
     """
     ages = compute_overdue_ages(settings, state, earlier_versions)
     # A reference stays accurate for much longer than a stored update does.
+    half_life = settings.max_history_age
     weights = {
-        member_id: 0.5 ** (age / settings.max_history_age)
+        member_id: 0.5 ** (age / half_life)
         for member_id, age in ages.items()
         if settings.strategy != "average" and compute_decay_weight(settings, age)
     }
