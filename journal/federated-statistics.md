@@ -38,7 +38,7 @@ Exact sums also make a summary independent of the order of the rows, which the f
   a member that changed its table, and A + B − C. Requiring every group of terms with the same results to have k members refuses a refresh in
   which one member's table did not change, although nothing isolates it. The chosen test is that the large groups' incidence matrix has full rank:
   then no combination cancels them all.
-- Not covered: dominance by one member, and differences in one bin or category. Noise would cover them, but the result must equal the pooled rows'.
+- [Dominance in the variance](bugs/extreme-value-distorts-statistics.md) is refused. Not covered: dominance in the rows, and differences in one bin or category. Noise would cover them, but the result must equal the pooled rows'.
 
 ## Tables
 

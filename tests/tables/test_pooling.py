@@ -6,8 +6,9 @@ import statistics
 import numpy as np
 import pandas as pd
 import pytest
+from support.known_issues import check_promise, mark_known_issue
 
-from layerfair.errors import ConfigurationError
+from layerfair.errors import ConfigurationError, RequestError
 from layerfair.pooling.columns import StatisticsPool
 from layerfair.pooling.differencing import can_isolate_members
 from layerfair.protocol.statistics import Contribution, StatisticsRequest, parse_document
@@ -17,11 +18,11 @@ from layerfair.tables.summary import summarize_table
 
 def pool_tables(tables, **fields):
     pool = StatisticsPool(request := StatisticsRequest(min_member_count=3, **fields))
-    for columns in tables:
+    for index, columns in enumerate(tables):
         frame = pd.DataFrame(columns)
         table = read_table(frame, request.numeric_columns, request.categorical_columns)
         (contribution := summarize_table(table, request)).check_against(request)
-        pool.add_contribution(contribution)
+        pool.add_contribution(f"member-{index}", contribution)
     return pool.compute_result()
 
 
@@ -214,3 +215,50 @@ def test_mostly_empty_column_is_reported_unless_it_was_so_in_the_statistics(capl
 def test_rounding_errors_are_not_amplified(values, scale):
     result = pool_tables([{"x": values}] * 3, numeric_columns=["x"])
     assert Preprocessing.from_statistics(result).standardizations["x"].scale == pytest.approx(scale)
+
+
+def test_spellings_of_a_category_are_pooled_unless_members_distinguish_them():
+    tables = [
+        *[{"x": ["atm", "5411.0", "0742", "AB", "ab"]}] * 3,
+        *[{"x": ["ATM", "5411,0", "742", "AB", "ab", "Web"]}] * 2,
+        {"x": ["ATM", "atm", "5411.00", '="0742"', "WEB"]},
+    ]
+    result = pool_tables(tables, categorical_columns=["x"])
+    assert result == pool_tables(tables[::-1], categorical_columns=["x"])
+    # Neither spelling of "web" has enough members to be shown.
+    expected = {"atm": 7, "0742": 6, "5411": 6, "AB": 5, "ab": 5, "web": 3}
+    assert result.categorical["x"].frequencies == expected
+    preprocessing = Preprocessing.from_statistics(result)
+    features = [preprocessing.transform(pd.DataFrame(table)) for table in tables]
+    assert np.concatenate(features).sum(axis=0).tolist() == [6, 6, 5, 5, 7, 3]
+
+
+@pytest.mark.parametrize(
+    ("changes", "member_ids"),
+    [
+        ({1: lambda x: [*x, 1e7]}, "'member-1'"),
+        ({0: lambda x: 100 * x}, "'member-0'"),
+        ({2: lambda x: [*x, 1e9], 4: lambda x: [*x, -2e9]}, "'member-4', 'member-2'"),
+    ],
+)
+def test_variance_of_too_few_members_is_refused_with_their_ids(changes, member_ids):
+    generator = np.random.default_rng(0)
+    sizes = [20_000, 2000, 300, 40, 12]
+    columns = [generator.gamma(4, 10 * (5 - index), size) for index, size in enumerate(sizes)]
+    assert pool_tables([{"x": x} for x in columns], numeric_columns=["x"]).numeric
+    tables = [{"x": changes.get(index, list)(x)} for index, x in enumerate(columns)]
+    with pytest.raises(RequestError, match=f"column 'x', the values of {member_ids} multiply"):
+        pool_tables(tables, numeric_columns=["x"])
+
+
+def test_column_that_varies_at_too_few_members_is_withheld():
+    tables = [{"x": [0] * 20, "y": 1}] * 4 + [{"x": [0, 73_500], "y": 1}]
+    assert pool_tables(tables, numeric_columns=["x", "y"]).withheld_columns == ["x"]
+
+
+@mark_known_issue("exact counts can count the rows of fewer than the minimum of members")
+def test_missing_count_does_not_count_one_members_rows():
+    tables = [{"x": [1, 2]}, {"x": [1, 2]}, {"x": [1, 2, *[None] * 7]}]
+    result = pool_tables(tables, numeric_columns=["x"])
+    difference = result.row_count - result.numeric["x"].count
+    check_promise(difference != 7, "row_count less count is one member's number of missing values")

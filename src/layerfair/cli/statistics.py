@@ -81,7 +81,8 @@ def _print_result(result: "StatisticsResult") -> None:
         counts += [("(rare)", column.other_count), ("(missing)", column.missing_count)]
         print_table([f" {name}" if name.startswith(">") else name, ">Rows"], counts)
     if result.withheld_columns:
-        typer.echo(f"\nToo few members have values in: {', '.join(result.withheld_columns)}.")
+        names = ", ".join(result.withheld_columns)
+        typer.echo(f"\nToo few members have values, or varying ones, in: {names}.")
 
 
 @app.command("request")

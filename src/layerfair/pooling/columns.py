@@ -6,12 +6,13 @@ for computing sample variances" (1979).
 
 import math
 from array import array
-from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from layerfair.errors import RequestError
+from layerfair.pooling.spellings import CategoryCounts
 from layerfair.protocol.statistics import (
     CategoricalStatistics,
     Contribution,
@@ -23,19 +24,43 @@ from layerfair.protocol.statistics import (
 )
 
 MAX_POOLED_CATEGORY_COUNT = 1_000_000
+# Fewer than the minimum of members may not multiply a standard deviation by more than this. The
+# other members need enough values to estimate theirs.
+_MAX_DEVIATION_RATIO, _MIN_OTHER_VALUE_COUNT = 10.0, 10
+# Of a value that was stored as float32, and of a difference that should be 0.
+_RELATIVE_ROUNDING_ERROR, _ABSOLUTE_ROUNDING_ERROR = 2.0**-23, 1e-12
+
+
+def is_rounding_error(mean: float, variance: float) -> bool:
+    """Return whether values with these moments may be equal, apart from rounding errors."""
+    max_deviation = max(_RELATIVE_ROUNDING_ERROR * abs(mean), _ABSOLUTE_ROUNDING_ERROR)
+    return math.sqrt(variance) <= max_deviation
+
+
+def _pool_moments(moments: NDArray[np.float64]) -> tuple[int, float, float]:
+    """Return the count, the mean and the variance."""
+    counts, means, residuals, deviation_sums = moments.T
+    count = int(counts.sum())
+    origin = math.fsum(counts * means) / count
+    offsets = (means - origin) + residuals
+    mean_offset = math.fsum(counts * offsets) / count
+    deviation_sum = math.fsum(deviation_sums + counts * (offsets - mean_offset) ** 2)
+    return count, origin + mean_offset, deviation_sum / count
 
 
 class _NumericColumn:
     def __init__(self, edges: Sequence[float]) -> None:
         self.member_count = 0
+        self._member_ids: list[str] = []
         self._edges = edges
         self._moments = array("d")
         self._bin_counts = [0] * (len(edges) + 1)
         self._bin_member_masks = [0] * (len(edges) + 1)
 
-    def add_summary(self, summary: NumericSummary) -> None:
+    def add_summary(self, member_id: str, summary: NumericSummary) -> None:
         if summary.count == 0:
             return
+        self._member_ids.append(member_id)
         self._moments.extend(
             (summary.count, summary.mean, summary.mean_residual, summary.squared_deviation_sum)
         )
@@ -45,18 +70,48 @@ class _NumericColumn:
                 self._bin_member_masks[index] |= 1 << self.member_count
         self.member_count += 1
 
+    def is_publishable(self, name: str, min_member_count: int) -> bool:
+        """Return False if too few members have values, or values that vary.
+
+        Raise if the variance comes from too few members. It would disclose their extreme values,
+        and distort every member's features.
+        """
+        if self.member_count < min_member_count:
+            return False
+        moments = np.reshape(self._moments, (-1, 4))
+        _, mean, variance = _pool_moments(moments)
+        if is_rounding_error(mean, variance):
+            return True
+        counts, means, _, deviation_sums = moments.T
+        mean_squares = deviation_sums / counts + (means - np.median(means)) ** 2
+        order = np.lexsort((self._member_ids, -mean_squares))
+
+        def is_dominant(member_count: int) -> bool:
+            count, _, other_variance = _pool_moments(moments[order[member_count:]])
+            is_exceeded = variance > _MAX_DEVIATION_RATIO**2 * other_variance
+            return is_exceeded and count >= _MIN_OTHER_VALUE_COUNT
+
+        max_count = min(min_member_count - 1, (self.member_count - 1) // 2)
+        if not (dominant_count := next(filter(is_dominant, range(1, max_count + 1)), 0)):
+            return True
+        if is_rounding_error(*_pool_moments(moments[order[max_count:]])[1:]):
+            return False
+        member_ids = ", ".join(repr(self._member_ids[index]) for index in order[:dominant_count])
+        raise RequestError(
+            "conflict",
+            f"in column {name!r}, the values of {member_ids:.400} multiply the other members' "
+            f"standard deviation by over {_MAX_DEVIATION_RATIO:g}. Each must correct its unit or "
+            "limit its extreme values, and contribute again with --replace; or request statistics "
+            "without that column",
+        )
+
     def compute_statistics(self, row_count: int, min_member_count: int) -> NumericStatistics:
-        counts, means, residuals, deviation_sums = np.reshape(self._moments, (-1, 4)).T
-        count = int(counts.sum())
-        origin = math.fsum(counts * means) / count
-        offsets = (means - origin) + residuals
-        mean_offset = math.fsum(counts * offsets) / count
-        deviation_sum = math.fsum(deviation_sums + counts * (offsets - mean_offset) ** 2)
+        count, mean, variance = _pool_moments(np.reshape(self._moments, (-1, 4)))
         return NumericStatistics(
             count=count,
             missing_count=row_count - count,
-            mean=origin + mean_offset,
-            variance=deviation_sum / count,
+            mean=mean,
+            variance=variance,
             histogram=self._merge_bins(min_member_count) if self._edges else None,
         )
 
@@ -81,21 +136,15 @@ class _NumericColumn:
 class _CategoricalColumn:
     def __init__(self) -> None:
         self.member_count = 0
-        self.row_counts = Counter[str]()
-        self._member_counts = Counter[str]()
+        self.counts = CategoryCounts()
 
     def add_frequencies(self, frequencies: dict[str, int]) -> None:
         self.member_count += bool(frequencies)
-        self.row_counts.update(frequencies)
-        self._member_counts.update(frequencies.keys())
+        self.counts.add_frequencies(frequencies)
 
     def compute_statistics(self, row_count: int, min_member_count: int) -> CategoricalStatistics:
-        names = [name for name, count in self._member_counts.items() if count >= min_member_count]
-        names.sort(key=lambda name: (-self.row_counts[name], name))
-        frequencies, count = (
-            {name: self.row_counts[name] for name in names},
-            self.row_counts.total(),
-        )
+        frequencies = self.counts.compute_frequencies(min_member_count)
+        count = self.counts.row_counts.total()
         return CategoricalStatistics(
             count=count,
             missing_count=row_count - count,
@@ -116,15 +165,15 @@ class StatisticsPool:
         }
         self._categorical = {name: _CategoricalColumn() for name in request.categorical_columns}
 
-    def add_contribution(self, contribution: Contribution) -> None:
+    def add_contribution(self, member_id: str, contribution: Contribution) -> None:
         """`contribution` must have passed `check_against` for the request."""
         self._member_count += 1
         self._row_count += contribution.row_count
         for name, summary in contribution.numeric.items():
-            self._numeric[name].add_summary(summary)
+            self._numeric[name].add_summary(member_id, summary)
         for name, frequencies in contribution.categorical.items():
             self._categorical[name].add_frequencies(frequencies)
-        sizes = {name: len(column.row_counts) for name, column in self._categorical.items()}
+        sizes = {name: len(column.counts.row_counts) for name, column in self._categorical.items()}
         if sum(sizes.values()) > MAX_POOLED_CATEGORY_COUNT:
             raise RequestError(
                 "conflict",
@@ -137,7 +186,7 @@ class StatisticsPool:
         numeric = {
             name: column.compute_statistics(self._row_count, min_count)
             for name, column in self._numeric.items()
-            if column.member_count >= min_count
+            if column.is_publishable(name, min_count)
         }
         categorical = {
             name: column.compute_statistics(self._row_count, min_count)

@@ -126,7 +126,7 @@ async def _pool_contributions(
 
     def add_contributions(contents: Iterable[tuple[str, bytes]]) -> None:
         for member_id, content in contents:
-            pool.add_contribution(contribution := decode_json(Contribution, content))
+            pool.add_contribution(member_id, contribution := decode_json(Contribution, content))
             for column, fingerprint in list_term_fingerprints(member_id, contribution).items():
                 terms[column].append(fingerprint)
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from pydantic import Field
 
 from layerfair.errors import ConfigurationError
+from layerfair.pooling.columns import is_rounding_error
 from layerfair.pooling.spellings import fold_category
 from layerfair.protocol.statistics import (
     Document,
@@ -30,8 +31,6 @@ logger = logging.getLogger("layerfair.client")
 _MAX_EMPTY_PROBABILITY = 1e-6
 _MIN_UNKNOWN_SHARE = 0.25
 _WARNING_EXCESS_SHARE = 0.1
-# Of a value that was stored as float32, and of a difference that should be 0.
-_RELATIVE_ROUNDING_ERROR, _ABSOLUTE_ROUNDING_ERROR = 2.0**-23, 1e-12
 
 
 class Standardization(Document):
@@ -42,8 +41,7 @@ class Standardization(Document):
 def _choose_scale(mean: float, variance: float) -> float:
     """Return the standard deviation, but do not amplify what may be only rounding errors."""
     deviation = math.sqrt(variance)
-    is_negligible = deviation <= max(_RELATIVE_ROUNDING_ERROR * abs(mean), _ABSOLUTE_ROUNDING_ERROR)
-    return max(deviation, 1.0) if is_negligible else deviation
+    return max(deviation, 1.0) if is_rounding_error(mean, variance) else deviation
 
 
 def _match_categories(categories: Iterable[str], vocabulary: Sequence[str]) -> dict[str, int]:
