@@ -5,6 +5,7 @@ import pytest
 import torch
 from scipy.special import expit, ndtr, softmax
 from sklearn.metrics import balanced_accuracy_score, roc_auc_score
+from support.known_issues import check_promise, mark_known_issue
 from torch import nn
 
 from layerfair.errors import ConfigurationError, InvalidModelError
@@ -198,3 +199,56 @@ def test_bad_rows_are_refused_with_their_cause(rows, message):
 
     with pytest.raises((ConfigurationError, InvalidModelError), match=message):
         fit_rows()
+
+
+@pytest.mark.parametrize("distribution", ["standard_normal", "standard_exponential", "logistic"])
+@pytest.mark.parametrize(("row_count", "alert_rate"), [(20, 0.01), (120, 0.001)])
+def test_threshold_of_too_few_rows_keeps_the_expected_alert_rate(
+    distribution, row_count, alert_rate
+):
+    draw_scores = getattr(np.random.default_rng(0), distribution)
+    thresholds = [choose_threshold(draw_scores(size=row_count), alert_rate) for _ in range(2000)]
+    rates = 1 - np.searchsorted(np.sort(draw_scores(size=10**6)), thresholds) / 10**6
+    assert 0.2 * alert_rate < rates.mean() < 1.3 * alert_rate
+
+
+def test_resampled_training_rows_do_not_shift_the_threshold():
+    features, labels, _ = draw_rows(12, 100_000)
+    indexes = np.concatenate([np.flatnonzero(labels), np.flatnonzero(1 - labels)[:4000]])
+    training = parse_rows("", (features[indexes], labels[indexes]))
+    validation = parse_rows("", draw_rows(13, 1900)[:2])
+    fitted = fit_scorer(
+        create_model(TRUE_WEIGHT.tolist()), training, validation, "auc", 0.01, False
+    )
+    assert 0.007 < np.mean(features @ TRUE_WEIGHT > fitted.module.threshold) < 0.013
+
+
+@pytest.mark.parametrize("outlier", [60, 740, 1e6])
+def test_one_extreme_row_changes_neither_the_calibration_nor_the_refit(outlier):
+    features, labels, log_odds = draw_rows(14, 3000, bias=-4)
+    index, expected_slope = np.argmin(labels), fit_calibration(to_logits(log_odds), labels).slope
+    expected_weight = refit_last_layer(to_logits(features[:, 0]), features, labels).weight
+    log_odds[index] = features[index, 0] = outlier
+    slope = fit_calibration(to_logits(log_odds), labels).slope
+    assert slope == pytest.approx(expected_slope, rel=0.05)
+    weight = refit_last_layer(to_logits(features[:, 0]), features, labels).weight
+    assert expected_weight.any()
+    np.testing.assert_allclose(weight, expected_weight, atol=0.02)
+
+
+def test_deduplicated_training_rows_of_coarse_features_are_accepted():
+    features, labels, _ = draw_rows(15, 2000)
+    rows = np.column_stack([features.round(), labels])
+    training = np.unique(rows[:1500], axis=0)
+    check_held_out(*(parse_rows("", (x[:, :-1], x[:, -1])) for x in (training, rows[1500:])))
+
+
+@mark_known_issue("three positive rows cannot distinguish a worse release from chance")
+def test_fall_is_detected_with_three_positive_rows():
+    generator, labels = np.random.default_rng(0), np.repeat([1, 0], [3, 297])
+    detected_count = 0
+    for _ in range(4):
+        shared, first, second = generator.standard_normal((3, len(labels))) / np.sqrt(2)
+        scores = labels + shared + second, 1.8 * labels + shared + first
+        detected_count += compare_logits("auc", *map(to_logits, scores), labels).high < 0
+    check_promise(detected_count >= 2, "a fall of 14 points of AUC passed in most trials")

@@ -173,6 +173,7 @@ def test_failed_calls_leave_the_file_unchanged(cluster, tmp_path):
     for options, message in (
         ({"baseline": [0.5, 0.5]}, r"baseline has scores for \(rows, classes\) = \(2, 2\)"),
         ({"baseline": [np.nan] * 10_000}, "a finite score"),
+        ({"baseline": range(10_000), "primary_metric": "accuracy"}, "subtract its threshold"),
         ({"alert_rate": 2}, "alert_rate must be"),
         ({"refit": "head"}, "refit must be"),
         ({"preprocess": lambda *_: TRAINING}, "are also training_rows"),
@@ -274,3 +275,27 @@ def test_call_in_the_loops_body_changes_no_update(cluster, tmp_path, monkeypatch
     ):
         assert update_scorer(kit, model, path, TRAINING, VALIDATION, refit=refit_model).is_deployed
     assert [any(array.any() for array in upload.values()) for upload in uploads] == [False]
+
+
+def test_pytorch_that_cannot_export_is_refused_before_any_request(tmp_path, monkeypatch):
+    monkeypatch.setattr(torch, "__version__", "2.6.0+cpu")
+    with pytest.raises(ConfigurationError, match=r"needs PyTorch 2\.7 or later, and 2\.6\.0"):
+        update_scorer(tmp_path, nn.Linear(4, 1), tmp_path / "scorer.onnx", TRAINING, VALIDATION)
+
+
+def test_small_falls_do_not_add_up(cluster, tmp_path):
+    path, model = tmp_path / "scorer.onnx", create_model(TRUE_WEIGHT)
+    validation = VALIDATION[0][:2500], VALIDATION[1][:2500]
+    arguments = release_model(cluster, model), model, path, TRAINING, validation
+    reports = [update_scorer(*arguments, refit=False)]
+    for noise_weight in (0.7, 1.0, 1.4, 1.9, 2.6):
+        release_model(cluster, create_model([*TRUE_WEIGHT[:3], noise_weight]))
+        reports.append(report := update_scorer(*arguments, refit=False))
+        if not report.is_deployed:
+            break
+    assert reports[1].is_deployed
+    assert report.previous.high > 0
+    assert report.reason.endswith("clearly below that of the scorer of release 1")
+    path.unlink()
+    assert update_scorer(*arguments, refit=False).is_deployed
+    assert not list(tmp_path.glob("*.best"))

@@ -22,6 +22,12 @@ _FOLD_COUNT = 4
 _MAX_ITERATION_COUNT = 100
 # The scales of the priors of the logarithm of the slope, and of the offset.
 _SLOPE_SCALE = _OFFSET_SCALE = 0.5
+# A row's cross-entropy counts only logarithmically beyond this, so that none outweighs the others.
+_MAX_LINEAR_LOSS = 10.0
+# A row this many times as far from the median as 99% of the rows takes no part in the refit.
+_MAX_DISTANCE_RATIO = 10.0
+_MIN_CLASS_SHARE_P_VALUE = 0.01
+_MIN_TAIL_COUNT = 5
 # In floating point, 0.29 * 100 is below 29.
 _ROUNDING_MARGIN = 1e-9
 _THRESHOLD_MARGIN = 1e-3
@@ -98,6 +104,10 @@ def refit_last_layer(logits: Floats, features: Floats, labels: Labels) -> Refit:
     refit = Refit(np.zeros((features.shape[1], logits.shape[1])), np.zeros(logits.shape[1]))
     if len(labels) < 2 * _FOLD_COUNT:
         return refit
+    distances = np.linalg.norm(features - np.median(features, axis=0), axis=1)
+    max_distance = _MAX_DISTANCE_RATIO * np.quantile(distances, 0.99, method="lower")
+    if max_distance and not (is_typical := distances <= max_distance).all():
+        logits, features, labels = logits[is_typical], features[is_typical], labels[is_typical]
     # One scale for all features, since a unit that is rarely active must not be amplified.
     centered = features - (mean := features.mean(axis=0, dtype=np.float64))
     scale = float(np.sqrt(np.mean(centered**2))) if centered.any() else 1.0
@@ -133,12 +143,48 @@ def fit_calibration(logits: Floats, labels: Labels) -> Calibration:
 
     def compute_objective(values: Floats) -> float:
         calibration = build_calibration(values)
-        loss = _compute_losses(calibration.slope * logits + calibration.offsets, labels).sum()
+        losses = _compute_losses(calibration.slope * logits + calibration.offsets, labels)
+        excesses = np.maximum(losses - _MAX_LINEAR_LOSS, 0)
+        loss = np.sum(np.minimum(losses, _MAX_LINEAR_LOSS) + np.log1p(excesses))
         penalty = (values[0] / _SLOPE_SCALE) ** 2 / 2 + math.log1p((values[1] / _OFFSET_SCALE) ** 2)
         return float(loss + penalty)
 
     bounds = [(-10, 10), (-math.inf, math.inf)]
     return build_calibration(minimize(compute_objective, np.zeros(2), bounds=bounds).x)
+
+
+def select_representative_rows(labels: Labels, reference_labels: Labels) -> Labels:
+    """Return the indexes of as many rows of two classes as have the reference's class shares.
+
+    Those are all rows, unless the shares clearly differ, as after a resampling for training.
+    """
+    from scipy.stats import fisher_exact  # Scoring rows does not need this slow import.
+
+    counts, reference_counts = (np.bincount(x, minlength=2) for x in (labels, reference_labels))
+    if fisher_exact(np.stack([counts, reference_counts])).pvalue >= _MIN_CLASS_SHARE_P_VALUE:
+        return np.arange(len(labels))
+    ratio = min(counts[reference_counts > 0] / reference_counts[reference_counts > 0])
+    order = np.random.default_rng(0).permutation(len(labels))
+    return np.concatenate(
+        [
+            order[labels[order] == label][: round(ratio * reference_counts[label])]
+            for label in (0, 1)
+        ]
+    )
+
+
+def _extrapolate_threshold(descending: Floats, alert_rate: float) -> float:
+    """Return the value that `alert_rate` of future scores exceed, if their tail is exponential.
+
+    With the mean excess m of k of n scores over the next one, the expected share that exceeds that
+    one by t * m is (k + 1) / (n + 1) * (1 + t / k) ** -k.
+    """
+    count = min(len(descending) - 1, max(_MIN_TAIL_COUNT, math.isqrt(len(descending))))
+    if not count:
+        return -math.inf
+    ratio = (count + 1) / (len(descending) + 1) / alert_rate
+    excess_sum = np.sum(descending[:count] - descending[count])
+    return float(descending[count] + excess_sum * (ratio ** (1 / count) - 1))
 
 
 def choose_threshold(scores: Floats, alert_rate: float) -> float:
@@ -147,8 +193,10 @@ def choose_threshold(scores: Floats, alert_rate: float) -> float:
     It lies between two distinct scores, so that no rounding error turns tied rows into alerts.
     """
     descending = np.sort(scores.astype(np.float64))[::-1]
-    rank = max(1, math.floor(alert_rate * (len(scores) + 1) + _ROUNDING_MARGIN))
-    highest_excluded = descending[min(rank, len(scores)) - 1]
+    if rank := math.floor(alert_rate * (len(scores) + 1) + _ROUNDING_MARGIN):
+        highest_excluded = descending[min(rank, len(scores)) - 1]
+    else:  # More than `alert_rate` of future scores would exceed even the highest one.
+        highest_excluded = max(descending[0], _extrapolate_threshold(descending, alert_rate))
     margin = _THRESHOLD_MARGIN * max(1.0, abs(highest_excluded))
     # Equal inputs can differ by rounding errors between batches.
     gaps = descending[descending > highest_excluded + margin / 100] - highest_excluded

@@ -71,9 +71,13 @@ class Scorer:
         feeds = {item.name: self._convert_input(item, arrays[item.name]) for item in expected}
         if len(row_counts := set(map(len, feeds.values()))) > 1:
             raise ConfigurationError(f"the inputs have different row counts: {sorted(row_counts)}")
+        if row_counts == {0}:  # ONNX Runtime's recurrent layers abort the process on no rows.
+            empty = np.zeros((0, len(self.report.class_counts)), np.float32)
+            alerts = {"alert": np.zeros(0, bool)} if self.report.alerts else {}
+            return {"logits": empty, "probabilities": empty.copy(), **alerts}
         batches = [
             self._run_batch({name: x[start : start + BATCH_SIZE] for name, x in feeds.items()})
-            for start in range(0, max(1, *row_counts), BATCH_SIZE)
+            for start in range(0, max(row_counts), BATCH_SIZE)
         ]
         outputs = dict(
             zip(OUTPUT_NAMES, map(np.concatenate, zip(*batches, strict=True)), strict=False)

@@ -15,6 +15,7 @@ from layerfair.scoring.fitting import Labels
 from layerfair.torch.batches import LABEL_KEYS
 
 _MAX_EXCESS_OVERLAP = 0.05
+_MIN_EXPECTED_DUPLICATE_COUNT = 10
 
 
 @dataclass(frozen=True)
@@ -75,13 +76,19 @@ def check_held_out(training: LabeledRows, validation: LabeledRows) -> None:
 
     A new row equals a training row about as often as a training row equals another (Good-Turing).
     """
-    counts = Counter(training.compute_digests())
+    counts, digests = Counter(training.compute_digests()), validation.compute_digests()
     expected_share = 1 - sum(count == 1 for count in counts.values()) / counts.total()
-    is_shared = [digest in counts for digest in validation.compute_digests()]
+    is_shared = [digest in counts for digest in digests]
+    # Without their duplicates, the training rows do not show how often equal rows occur.
+    ratio = counts.total() / len(digests)
+    expected_duplicate_count = (len(digests) - len(set(digests))) * min(ratio, ratio**2)
+    if not expected_share and expected_duplicate_count >= _MIN_EXPECTED_DUPLICATE_COUNT:
+        return
     row_count = min(len(is_shared), counts.total())
     variance = max(expected_share * (1 - expected_share), 1 / row_count) * 2 / row_count
     if np.mean(is_shared) > expected_share + _MAX_EXCESS_OVERLAP + 4 * math.sqrt(variance):
         raise ConfigurationError(
             f"{sum(is_shared)} of the {len(is_shared)} validation_rows are also training_rows, "
-            "which would overstate every score; pass rows that no training has used"
+            "which would overstate every score; pass rows that no training has used, and "
+            "keep their duplicates"
         )

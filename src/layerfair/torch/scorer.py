@@ -1,9 +1,7 @@
 """Turn the current release into a member's calibrated ONNX scorer. See docs/deploying.md."""
 
-import copy
 import logging
-import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
@@ -14,32 +12,29 @@ import torch
 from numpy.typing import ArrayLike
 from torch import nn
 
-from layerfair._support.files import stage_file
+from layerfair._support.files import replace_file
 from layerfair.client import Client, Release
 from layerfair.client.attachments import download_attachments, list_attachments
 from layerfair.client.state import lock_state
-from layerfair.errors import ConfigurationError, InvalidModelError
+from layerfair.errors import ConfigurationError
 from layerfair.protocol.attachments import select_digests
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.primary_metric import describe_metric, resolve_metric_name
 from layerfair.scoring.comparison import Comparison, compare_logits, compute_score
 from layerfair.scoring.fitting import Floats
 from layerfair.scoring.report import Alerts, ScorerReport
-from layerfair.scoring.scorer import OUTPUT_NAMES, Scorer, encode_metadata, require_packages
+from layerfair.scoring.scorer import Scorer, encode_metadata, require_packages
 from layerfair.torch.labeled_rows import LabeledRows, check_held_out, parse_rows
 from layerfair.torch.local_model import ModuleState
 from layerfair.torch.member import fetch_release_tensors
+from layerfair.torch.module_copy import copy_module
+from layerfair.torch.scorer_export import write_scorer
 from layerfair.torch.scoring_module import ScoringModule
 from layerfair.torch.state_dict import find_parameters, get_tensors, unwrap_module
 
 logger = logging.getLogger("layerfair.client")
 
 Preprocess = Callable[[Any, dict[str, bytes]], Any]
-_EXPORT_TOLERANCE = 1e-3
-# The exporter would warn of each operator of torchvision, whether or not the model has one.
-logging.getLogger("torch.onnx._internal.exporter._registration").addFilter(
-    lambda record: "torchvision is not installed" not in record.getMessage()
-)
 
 
 @dataclass(frozen=True)
@@ -74,14 +69,20 @@ def update_scorer(
     A call that fails leaves the file as it was.
     """
     require_packages("onnx", "onnxruntime", "onnxscript")
+    # With 2.6, current releases of onnxscript fail on BatchNorm, and write an invalid EmbeddingBag.
+    if torch.torch_version.TorchVersion(torch.__version__) < "2.7.0.dev0":
+        raise ConfigurationError(
+            f"writing a scorer needs PyTorch 2.7 or later, and {torch.__version__} is installed"
+        )
     if not (isinstance(refit, bool) or callable(refit)):
         raise ConfigurationError(f"refit must be a bool or a function, received {refit!r:.80}")
     if not (path := Path(path)).parent.is_dir():
         raise ConfigurationError(f"the directory of {path} does not exist")
-    model = copy.deepcopy(unwrap_module(model)).float()
+    model = copy_module(unwrap_module(model)).float()
     # The lock precedes the download, so that a slow call cannot replace a later release's scorer.
     with lock_state(path.with_name(f".{path.name}.lock")):
         previous = Scorer(path) if path.exists() else None
+        best_path = path.with_name(f".{path.name}.best")
         with Client(
             kit_directory, state_directory=state_directory, model_name=model_name
         ) as client:
@@ -109,7 +110,7 @@ def update_scorer(
                 )
             return compare_logits(metric, fitted.logits, other_logits, validation.labels)
 
-        previous_comparison = baseline_comparison = None
+        previous_comparison = best_comparison = baseline_comparison = best = None
         if previous:
             rows = validation
             if previous.attachments != attachments:
@@ -122,12 +123,22 @@ def update_scorer(
                     ) from error
                 _check_earlier_rows(previous, rows, validation, preprocess)
             previous_comparison = compare_with(str(path), _run_scorer(previous, rows)["logits"])
+            # Comparing with the best earlier scorer too keeps small falls from adding up.
+            best = Scorer(best_path) if best_path.exists() else None
+            if best and best.attachments == previous.attachments:
+                best_comparison = compare_with(str(best_path), _run_scorer(best, rows)["logits"])
+            else:
+                best, best_comparison = previous, previous_comparison
         if baseline is not None:
-            baseline_comparison = compare_with("baseline", _read_baseline(baseline, validation))
+            baseline_logits = _read_baseline(baseline, validation, metric)
+            baseline_comparison = compare_with("baseline", baseline_logits)
+        decision = _decide_deployment(previous, previous_comparison, metric)
+        if decision[0] and best_comparison and best_comparison.high < 0:
+            decision = _decide_deployment(best, best_comparison, metric)
         report = ScorerReport(
             release.number,
             release.digest,
-            *_decide_deployment(previous, previous_comparison, metric),
+            *decision,
             metric,
             np.bincount(validation.labels, minlength=fitted.logits.shape[1]).tolist(),
             compute_score(metric, fitted.logits, validation.labels),
@@ -137,7 +148,13 @@ def update_scorer(
             fitted.alerts,
         )
         if report.is_deployed:
-            _write_scorer(path, fitted, validation, encode_metadata(report, attachments))
+            is_best = best is None or (best_comparison is not None and best_comparison.gain >= 0)
+            if best is previous and not is_best:
+                replace_file(best_path, path.read_bytes())
+            metadata = encode_metadata(report, attachments)
+            write_scorer(path, fitted.module, validation, fitted.logits, metadata)
+            if is_best:
+                best_path.unlink(missing_ok=True)
     return report
 
 
@@ -192,7 +209,7 @@ def fit_scorer(
     release_logits = module.compute_outputs(validation)[0]
     if callable(refit):
         with torch.enable_grad():
-            refit(trained := copy.deepcopy(model).train())
+            refit(trained := copy_module(model).train())
         module = ScoringModule(trained, validation)
     logits, alerts = module.fit_rows(training, validation, bool(refit), alert_rate)
     comparison = compare_logits(metric, logits, release_logits, validation.labels)
@@ -221,7 +238,7 @@ def _run_scorer(scorer: Scorer, rows: LabeledRows) -> dict[str, Any]:
     return scorer.score_rows(*arrays)
 
 
-def _read_baseline(baseline: nn.Module | ArrayLike, validation: LabeledRows) -> Floats:
+def _read_baseline(baseline: nn.Module | ArrayLike, validation: LabeledRows, metric: str) -> Floats:
     """Return logits with the order and the predicted classes of a module's or the given scores."""
     if isinstance(baseline, nn.Module):
         return ScoringModule(baseline, validation).compute_outputs(validation)[0]
@@ -233,6 +250,13 @@ def _read_baseline(baseline: nn.Module | ArrayLike, validation: LabeledRows) -> 
         ) from None
     are_probabilities = ((scores >= 0) & (scores <= 1)).all()
     if scores.shape[1] == 1:
+        has_threshold = are_probabilities or scores.min() < 0 < scores.max()
+        if metric in ("accuracy", "balanced_accuracy") and not has_threshold:
+            raise ConfigurationError(
+                f"{metric} needs the baseline's classes, but its scores from {scores.min():g} to "
+                f"{scores.max():g} are neither probabilities nor logits of both signs; subtract "
+                "its threshold from them, or pass its decisions as 0 and 1"
+            )
         return np.column_stack([np.full(len(scores), 0.5 if are_probabilities else 0.0), scores])
     return np.log(scores + np.finfo(np.float64).tiny) if are_probabilities else scores
 
@@ -251,51 +275,3 @@ def _decide_deployment(
         True,
         f"it is {'clearly better' if comparison.low > 0 else 'not clearly worse'} than {name}",
     )
-
-
-def _translate_sigmoid(values: Any) -> Any:
-    """ONNX Runtime's Sigmoid has an absolute error of 1e-7, which changes a low logit."""
-    from onnxscript import opset18
-
-    operators: Any = opset18  # Its annotations describe scripts, not a traced function.
-    one = operators.CastLike(1.0, values)
-    return operators.Reciprocal(operators.Add(one, operators.Exp(operators.Neg(values))))
-
-
-def _write_scorer(
-    path: Path, fitted: FittedScorer, validation: LabeledRows, metadata: Mapping[str, str]
-) -> None:
-    """Export the module, and replace `path` once the file reproduces its validation logits."""
-    inputs = tuple(tensor[[0, -1, 0]] for tensor in validation.inputs)
-    # The row count and any sequence length may vary, but not the last dimension of features.
-    shapes = tuple(
-        dict.fromkeys(range(tensor.ndim - tensor.is_floating_point()), torch.export.Dim.AUTO)
-        | {0: torch.export.Dim.DYNAMIC}
-        for tensor in inputs
-    )
-    try:
-        with warnings.catch_warnings():  # The exporter warns of its own deprecated calls.
-            warnings.simplefilter("ignore", FutureWarning)
-            program = torch.onnx.export(
-                fitted.module.cpu().eval(),
-                inputs,
-                input_names=validation.keywords or [f"input_{i}" for i in range(len(inputs))],
-                output_names=OUTPUT_NAMES if fitted.alerts else OUTPUT_NAMES[:-1],
-                dynamic_shapes=(shapes,),
-                custom_translation_table={torch.ops.aten.sigmoid.default: _translate_sigmoid},
-                dynamo=True,
-                verbose=False,
-            )
-    except torch.onnx.OnnxExporterError as error:
-        raise InvalidModelError(f"cannot export the model to ONNX: {error.__cause__}") from error
-    assert program is not None
-    program.model.metadata_props.update(metadata)
-    with stage_file(path) as staged_path:
-        staged_path.write_bytes(program.model_proto.SerializeToString())
-        logits = _run_scorer(Scorer(staged_path), validation)["logits"]
-        difference = np.abs(logits - fitted.logits).max()
-        if difference > _EXPORT_TOLERANCE * max(1.0, np.abs(fitted.logits).max()):
-            raise InvalidModelError(
-                f"the ONNX model's logits differ from the module's by up to {difference:.3g}; "
-                "the module must be deterministic, and score each row independently of its batch"
-            )

@@ -1,5 +1,7 @@
 """A classifier with a member's refit, calibration and threshold, as one exportable module."""
 
+import logging
+import math
 from collections.abc import Mapping
 from contextlib import ExitStack
 from typing import Any
@@ -10,12 +12,20 @@ from scipy.special import expit
 from torch import nn
 
 from layerfair.errors import ConfigurationError, InvalidModelError
-from layerfair.scoring.fitting import Floats, choose_threshold, fit_calibration, refit_last_layer
+from layerfair.scoring.fitting import (
+    Floats,
+    choose_threshold,
+    fit_calibration,
+    refit_last_layer,
+    select_representative_rows,
+)
 from layerfair.scoring.report import Alerts
 from layerfair.scoring.scorer import BATCH_SIZE
 from layerfair.torch.labeled_rows import LabeledRows
 from layerfair.torch.modes import use_evaluation_mode
 from layerfair.torch.output_ranges import classify_output
+
+logger = logging.getLogger("layerfair.client")
 
 # With fewer expected alerts among the validation rows, the training rows help to set the threshold.
 _MIN_ALERT_COUNT = 20
@@ -65,13 +75,15 @@ class ScoringModule(nn.Module):
         keywords = dict(zip(self._keywords, inputs, strict=False))
         output = self.model(**keywords) if keywords else self.model(*inputs)
         output = output.get("logits") if isinstance(output, Mapping) else output
+        if torch.is_tensor(output) and output.ndim < 2 and inputs[0].shape[0] == 1:
+            output = output.reshape(1, -1)  # `squeeze()` also removes the dimension of one row.
         if not torch.is_tensor(output) or output.ndim not in (1, 2):
             received = tuple(output.shape) if torch.is_tensor(output) else type(output).__name__
             raise InvalidModelError(
                 "a scorer needs a model that returns a tensor of shape (rows,) or (rows, classes), "
                 f"or a mapping with it as 'logits'; received {received}"
             )
-        return output.float() if output.ndim == 2 else output.float()[:, None]
+        return output.float() if output.ndim == 2 else output.float().reshape(-1, 1)
 
     def _run_model(self, inputs: Any) -> tuple[torch.Tensor, torch.Tensor]:
         """Return the model's logits with one column per class, and its last layer's inputs."""
@@ -100,10 +112,12 @@ class ScoringModule(nn.Module):
 
     def compute_outputs(self, rows: LabeledRows) -> tuple[Floats, Floats]:
         """Return the model's own logits for `rows`, and its last layer's inputs."""
+        # Equal parts avoid a last batch of one row, which some modules cannot run.
+        parts = [x.tensor_split(math.ceil(len(x) / BATCH_SIZE)) for x in rows.inputs]
         with use_evaluation_mode(self.model):
             batches = [
                 [x.cpu().numpy() for x in self._run_model([x.to(self._device) for x in batch])]
-                for batch in zip(*(torch.split(x, BATCH_SIZE) for x in rows.inputs), strict=True)
+                for batch in zip(*parts, strict=True)
             ]
         logits, features = map(np.concatenate, zip(*batches, strict=True))
         if len(logits) != len(rows.labels) or rows.labels.max() >= logits.shape[1]:
@@ -139,12 +153,20 @@ class ScoringModule(nn.Module):
         self.slope = calibration.slope
         if logits.shape[1] > 2:
             return logits, None
-        scores = np.diff(np.concatenate([logits, training_logits]))[:, 0]
-        has_enough_rows = alert_rate * len(logits) >= _MIN_ALERT_COUNT
-        self.threshold = choose_threshold(
-            scores[: len(logits) if has_enough_rows else None], alert_rate
-        )
-        is_alert, is_positive = scores[: len(logits)] > self.threshold, validation.labels == 1
+        scores = sample = np.diff(logits)[:, 0]
+        if alert_rate * len(scores) < _MIN_ALERT_COUNT:
+            indexes = select_representative_rows(training.labels, validation.labels)
+            sample = np.concatenate([scores, np.diff(training_logits[indexes])[:, 0]])
+        self.threshold = choose_threshold(sample, alert_rate)
+        if len(sample) < (min_count := math.ceil(1 / alert_rate) - 1):
+            logger.warning(
+                "the threshold is extrapolated from %d rows, and the share of alerts can differ "
+                "from alert_rate=%g, which needs %d rows",
+                len(sample),
+                alert_rate,
+                min_count,
+            )
+        is_alert, is_positive = scores > self.threshold, validation.labels == 1
         probability = float(expit(self.slope * self.threshold + calibration.offsets[1]))
         recall = float(is_alert[is_positive].mean()) if is_positive.any() else None
         return logits, Alerts(alert_rate, probability, float(is_alert.mean()), recall)

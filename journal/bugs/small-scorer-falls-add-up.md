@@ -1,0 +1,9 @@
+# Small falls of a member's scorer added up
+
+- **Found by:** a review of the member's comparison.
+- **Symptom:** Each release was not clearly worse than the previous scorer, although the last was clearly worse than the first.
+- **Cause:** Only the deployed file was compared.
+- **Fix:** After a fall, the better scorer is kept in a hidden file beside it, and a release must not be clearly worse than that one either.
+- **Cost:** One more file, and one more comparison while it exists.
+- **Open:** A few positive rows cannot show a fall: see [the interval](../member-scorer.md#the-interval), and `test_fall_is_detected_with_three_positive_rows`.
+- **Test:** `tests/scoring/test_update_scorer.py::test_small_falls_do_not_add_up`
