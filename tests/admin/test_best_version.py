@@ -146,6 +146,13 @@ def test_ranking(first, second, expected):
     assert rank_rounds(create_round(1, first), create_round(2, second)) == expected
 
 
+def test_ranking_builds_no_anonymous_scores():
+    committed = create_round(1, [(1, 0.8)] * 3)
+    with patch("layerfair.rounds.reports.publish_scores") as publish_scores:
+        assert len(build_round_table(committed).rows) == 3
+    publish_scores.assert_not_called()
+
+
 def test_discarded_version_is_never_the_best():
     rounds = [
         create_round(1, [(1, 0.8)]),

@@ -96,7 +96,12 @@ def test_round_that_nobody_scores_is_aborted(cluster, clients, tmp_path, command
     assert (report["fairness_score"], report["headline"]) == (None, None)
     assert "0 of 3 members evaluated" in run_command(kit, "report", broken.version)
     if has_closed_round:
-        assert clients[0].get_report(broken.version + 1)["digest"] == good.digest
+        following = clients[0].get_report(broken.version + 1)
+        assert following["digest"] == good.digest
+        reasons = {update["reason"] for update in following["rejected_updates"]}
+        assert {reason.partition(",")[0] for reason in (following["restore_reason"], *reasons)} == {
+            f"round {broken.version} was aborted without scores"
+        }
 
     clients[0].submit_evaluation(broken, EVALUATION)
     revised = clients[0].get_report(broken.version)

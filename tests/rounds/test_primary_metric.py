@@ -9,6 +9,8 @@ from support.committed_rounds import commit_evaluations, create_fraud_evaluation
 from layerfair import Evaluation
 from layerfair.cli.report_tables import print_candidate_report, print_round_report
 from layerfair.client.ranking_scores import compute_ranking_score
+from layerfair.rounds.evaluations import reduce_evaluation
+from layerfair.rounds.last_known import complete_evaluation, convert_evaluation
 from layerfair.rounds.releases.records import Candidate, CandidateResults, EvaluationPair, Release
 from layerfair.rounds.releases.reports import CandidateReporter, Reader
 from layerfair.rounds.reports import build_report
@@ -156,3 +158,26 @@ def measure_coverage(metric, positive_count, separation):
 @pytest.mark.parametrize("separation", [0, 2])
 def test_interval_of_a_ranking_score_covers_its_mean(metric, positive_count, separation):
     assert measure_coverage(metric, positive_count, separation) > 0.92  # 95% less 3 standard errors
+
+
+def test_headline_names_absent_members_that_lack_a_new_metric(capsys):
+    report = create_report([RANKED] * 6 + [ONE_CLASS], [RANKED] * 6 + [ONE_CLASS], "recall_at_0.01")
+    assert "omitted" not in report["headline"]
+    earlier = [GOOD] * 6 + [ONE_CLASS] + [CHANCE] * 3
+    report = create_report([RANKED] * 6 + [ONE_CLASS], earlier, "recall_at_0.01")
+    assert report["headline"]["omitted"] == {"member_count": 3, "worst_decile_auc": 0.5}
+    assert "omitted" not in anonymize_report(report, "m0")["headline"]
+    print_round_report(report, None)
+    output = capsys.readouterr().out
+    assert "omit 3 members that last evaluated without this metric" in output
+    assert "omit 1 member with no recall" in output
+
+
+def test_last_known_recall_keeps_the_version_that_measured_it():
+    older, newer = (
+        convert_evaluation(reduce_evaluation("m0", version, evaluation))
+        for version, evaluation in ((1, GOOD), (3, ONE_CLASS))
+    )
+    merged = complete_evaluation(older, reduce_evaluation("m0", 3, ONE_CLASS))
+    assert (newer.recall, merged.recall) == (None, older.recall)
+    assert (merged.version, merged.get_score_version("recall")) == (3, 1)

@@ -7,10 +7,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from layerfair.client.call import Call
 from layerfair.client.errors import RequestTimeoutError
 from layerfair.client.transport import Transport
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.protocol.models import DEFAULT_MODEL, MODELS_PATH
+
+# With 5,000 members, a busy server needs longer than the usual stall timeout.
+_RANKING_SECONDS = 60.0
 
 
 @dataclass(frozen=True)
@@ -19,6 +23,16 @@ class AdminSession:
 
     def get(self, path: str, **query: Any) -> Any:
         return self.transport.request_json("GET", path, query=query)
+
+    def list_versions(self) -> list[dict[str, Any]]:
+        """Return the retained versions. A server ranks them by every member's scores first."""
+        path = "/v1/admin/versions"
+
+        def attempt(call: Call) -> list[dict[str, Any]]:
+            with call.open_response("GET", path, stall_timeout=_RANKING_SECONDS) as connection:
+                return list(connection.read_json("versions")["versions"])
+
+        return self.transport.execute(f"GET {path}", attempt, timeout=None)
 
     def get_member_list(self) -> dict[str, Any]:
         """Return all members and the default model's version, whichever model this session has."""

@@ -48,7 +48,7 @@ def list_versions(
 ) -> None:
     """List the retained versions, and show the current release."""
     with connect(kit, timeout, model_name=model_name) as session:
-        versions = session.get("/v1/admin/versions")["versions"]
+        versions = session.list_versions()
         if as_json:
             print_json(versions)
             return
@@ -68,7 +68,7 @@ def _find_best_release(session: "AdminSession") -> dict[str, Any] | None:
     if not (release and status["releases"]["is_stalled"] and is_automatic):
         return release
     typer.echo(f"Releases have stalled since release {release['number']}.")
-    versions = session.get("/v1/admin/versions")["versions"]
+    versions = session.list_versions()
     if (best := next((entry for entry in versions if entry["is_best"]), None)) is None:
         return release
     if release["version"] < (status["replacement_version"] or 0) <= best["version"]:
@@ -77,7 +77,7 @@ def _find_best_release(session: "AdminSession") -> dict[str, Any] | None:
 
 
 def _find_version(session: "AdminSession", version: int | None, is_best: bool) -> dict[str, Any]:
-    versions: list[dict[str, Any]] = session.get("/v1/admin/versions")["versions"]
+    versions = session.list_versions()
     if is_best:
         if best := next((entry for entry in versions if entry["is_best"]), None):
             return best

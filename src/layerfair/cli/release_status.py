@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from layerfair._support.text import format_count, format_duration
 from layerfair.cli.output import format_percentage, format_score
 from layerfair.protocol.primary_metric import describe_metric
-from layerfair.protocol.report_columns import describe_last_known_scores
+from layerfair.protocol.report_columns import describe_last_known_scores, describe_omitted_members
 
 if TYPE_CHECKING:
     from layerfair.protocol.report import MemberResult
@@ -53,6 +53,8 @@ def _list_release_rows(release: "CurrentRelease") -> Iterator[tuple[str, str]]:
             f"mean {format_percentage(figures['mean'])} ({describe_metric(headline['metric'])})"
             + (f", with {last_known}" if last_known else ""),
         )
+    if omitted := describe_omitted_members(headline):
+        yield "These omit", omitted
     if release.harmed_member_ids:
         yield "Clearly worse for", ", ".join(release.harmed_member_ids)
     if release.own_result:

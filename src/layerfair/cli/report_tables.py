@@ -13,6 +13,7 @@ from layerfair.cli.output import format_percentage, format_score, format_time, p
 from layerfair.protocol.primary_metric import describe_metric, list_preferred_metrics
 from layerfair.protocol.report_columns import (
     describe_last_known_scores,
+    describe_omitted_members,
     get_last_known_score,
     get_last_known_version,
     get_member_interval,
@@ -105,8 +106,9 @@ def _print_last_known_note(headline: Headline) -> None:
 def print_candidate_report(report: CandidateReport, member_limit: int | None) -> None:
     print_release_report(report, member_limit, "Candidate")
     if release := report["release"]:
-        typer.echo("\nThe candidate, for the members that compared")
-        _print_headline(_select_evaluated(report)["headline"])
+        if describe_last_known_scores(report["headline"]):
+            typer.echo("\nThe candidate, for the members that compared")
+            _print_headline(_select_evaluated(report)["headline"])
         typer.echo(f"\nRelease {report['release_number']}, on the same rows")
         report = _select_evaluated({**report, **release, "members": report["release_members"]})
         report["other_accuracies"] = report["other_scores"] = []
@@ -167,6 +169,9 @@ def _list_metric_notes(report: Report | ReleaseReport | CandidateReport) -> list
     lines = []
     if metric != primary_metric:
         lines.append(f"Too few members report the primary metric, {primary_metric}")
+    if description := describe_omitted_members(headline):
+        lines.append(f"The figures above omit {description}")
+        headline_count += headline["omitted"]["member_count"]
     if (count := counts.get("accuracy", 0) - headline_count) > 0:
         lines.append(
             f"The figures above omit {format_count(count, 'member')} with no "

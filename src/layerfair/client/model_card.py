@@ -6,7 +6,7 @@ from typing import Any
 
 from layerfair.protocol.attachments import CHECKSUMS_NAME, DECISION_NAME, MODEL_NAME, REPORT_NAME
 from layerfair.protocol.primary_metric import describe_metric, select_score
-from layerfair.protocol.report_columns import describe_last_known_scores
+from layerfair.protocol.report_columns import describe_last_known_scores, describe_omitted_members
 
 _LIMITS = """\
 - Members measured the scores on their own held-out rows, and the servers cannot verify them. The
@@ -47,6 +47,8 @@ def render_model_card(
         rows.append(_format_scores(label, comparison["release"], "evaluated"))
     last_known = describe_last_known_scores(report["headline"])
     last_known_note = f"The first row includes {last_known}.\n" if last_known else ""
+    if omitted := describe_omitted_members(report["headline"]):
+        last_known_note += f"The first row omits {omitted}.\n"
     decision = f"Origin: {report['origin']}. Reason: {report['reason']}."
     if harmed_ids := report.get("harmed_member_ids"):
         names = ", ".join(f"`{member_id}`" for member_id in harmed_ids)

@@ -51,6 +51,8 @@ class ClosedRound:
     rejections_revision: int
     revocations_revision: int
     stand_in: StandInRow | None
+    abort_reason: str | None = None
+    """Set if `record.restore_version` follows from an abort, and not from a rollback."""
 
 
 async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
@@ -78,10 +80,15 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
             # Consecutive failures have only the stored updates in common.
             removal_reasons = dict.fromkeys(checkpoint.history, "") | removal_reasons
         record = replace(record, evaluations={}, restore_version=None, restore_release=None)
+    abort_reason = None
     if previous.is_aborted and record.restore_version is None:
         # This round closed before the request that caused the abort, or its rollback was cancelled.
         versions = await term.metadata.read(keys.build_range(keys.VERSIONS))
         record = replace(record, restore_version=find_version_before_abort(versions, previous))
+        abort_reason = (
+            f"round {previous.version} was aborted without scores, so the weights of version "
+            f"{record.restore_version} were restored"
+        )
     if state.releases.restore_round != number:  # An administrator may have cancelled it.
         record = replace(record, restore_release=None)
     if previous.direction and _is_lost(term, previous.direction):
@@ -103,7 +110,15 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
         record = replace(record, similar_member_ids=newest.result.similar_member_ids)
     if (stand_in := find_newest_row(snapshot)) and _is_lost(term, stand_in.reference):
         stand_in = None
-    return ClosedRound(record, updates, checkpoint, removal_reasons, *revisions, stand_in=stand_in)
+    return ClosedRound(
+        record,
+        updates,
+        checkpoint,
+        removal_reasons,
+        *revisions,
+        stand_in=stand_in,
+        abort_reason=abort_reason,
+    )
 
 
 def _drop_unlisted_members(checkpoint: Checkpoint, snapshot: Snapshot) -> Checkpoint:

@@ -93,7 +93,7 @@ async def publish_closed_round(
             ),
             stand_in_writes,
             await plan_version_candidate(term, state, published, checkpoint.state),
-            await plan_restore_effects(term, state, closed.record, computed.plan),
+            await plan_restore_effects(term, state, closed, computed.plan),
         ):
             transaction = transaction.merge(part)
         if await intent.commit(term.metadata, term.fence_transaction(transaction)):
@@ -118,6 +118,9 @@ async def _compute_round(
     closed = replace(closed, checkpoint=checkpoint)
     read_at = time.monotonic()
     plan = plan_closed_round(closed.record, closed.checkpoint, closed.updates, closed.stand_in)
+    if reason := closed.abort_reason:
+        rejections = {k: reason for k, old in plan.rejections.items() if old == plan.restore_reason}
+        plan = replace(plan, restore_reason=reason, rejections=plan.rejections | rejections)
     base = await _read_base_model(term, state, plan)
     row_ids = list_row_ids(
         plan, closed.updates, closed.checkpoint, state.published, closed.stand_in

@@ -3,12 +3,12 @@
 import time
 
 from layerfair.aggregation import RoundPlan
+from layerfair.coordinator.closed_round import ClosedRound
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     RetainedVersion,
-    RoundRecord,
     get_record,
     get_revisions,
     get_settings,
@@ -22,9 +22,10 @@ from layerfair.rounds.schedule import RoundState
 
 
 async def plan_restore_effects(
-    term: Term, state: RoundState, record: RoundRecord, plan: RoundPlan
+    term: Term, state: RoundState, closed: ClosedRound, plan: RoundPlan
 ) -> Transaction:
     """Return writes for the publication of `plan`. No candidate opens in a round that has any."""
+    record = closed.record
     is_restore_dropped = (
         state.releases.restore_round == record.number and not record.restore_release
     )
@@ -38,5 +39,5 @@ async def plan_restore_effects(
     else:
         retained = get_record(snapshot, version_key, RetainedVersion)
         is_automatic = get_settings(snapshot).release_approval == "automatic"
-        discard_later_versions(change, retained, (), is_automatic)
+        discard_later_versions(change, retained, (), is_automatic, closed.abort_reason)
     return change.build_transaction().merge(Transaction(get_revisions(snapshot, keys.SETTINGS)))

@@ -58,12 +58,20 @@ class LastKnownSummary(TypedDict):
     oldest_version: Count
 
 
+class OmittedSummary(TypedDict):
+    """The members that have sent an AUC but no headline score, as after a change of the metric."""
+
+    member_count: Count
+    worst_decile_auc: Fraction
+
+
 class Headline(Score):
     """The members' scores in `metric`: the primary metric, if most members report it."""
 
     metric: MetricName
     fairness_score: Fraction
     last_known: NotRequired[LastKnownSummary]
+    omitted: NotRequired[OmittedSummary]
 
 
 class MetricStatistics(TypedDict):

@@ -51,3 +51,13 @@ def describe_last_known_scores(headline: "Headline | None") -> str | None:
         return None
     scores = format_count(known["member_count"], "last known score")
     return f"{scores} of earlier weights, the oldest of version {known['oldest_version']}"
+
+
+def describe_omitted_members(headline: "Headline | None") -> str | None:
+    """Return which members have yet to send the headline's score, or None if none has."""
+    if not (omitted := headline.get("omitted") if headline else None):
+        return None
+    return (
+        f"{format_count(omitted['member_count'], 'member')} that last evaluated without this "
+        f"metric; their worst 10% have an AUC of {omitted['worst_decile_auc']:.1%}"
+    )

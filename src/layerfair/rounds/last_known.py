@@ -32,6 +32,7 @@ _UNKNOWN_COUNT = -1
 _EVALUATION_FIELDS = [
     name for name in LastKnownScores._fields if name not in ("score_versions", "metric_row_counts")
 ]
+_MATRIX_SCORE_NAMES = ("balanced_accuracy", "recall", "precision")
 _LATEST_PREFIXES = (keys.LATEST_EVALUATIONS, keys.LATEST_FAILURES)
 LATEST_RANGES = tuple(map(keys.build_range, _LATEST_PREFIXES))
 
@@ -51,7 +52,7 @@ def convert_evaluation(entry: StoredEvaluation) -> LastKnownScores:
 
 def _list_score_versions(scores: LastKnownScores) -> dict[str, int]:
     names = [name for name in scores.metrics or () if name != "accuracy"]
-    names += ["balanced_accuracy"] * (scores.balanced_accuracy is not None)
+    names += [name for name in _MATRIX_SCORE_NAMES if getattr(scores, name) is not None]
     return {name: scores.get_score_version(name) for name in names}
 
 

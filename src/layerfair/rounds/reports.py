@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import cast
 
 from layerfair.aggregation import (
@@ -53,7 +54,12 @@ class _Revision:
     commitment: Commitment
     evaluations: dict[str, StoredEvaluation]
     table: ScoreTable
-    published_table: ScoreTable
+    members: MemberCache
+
+    @cached_property
+    def published_table(self) -> ScoreTable:
+        metric = choose_published_metric(self.table, self.record.primary_metric)
+        return publish_scores(self.table, metric, self.members)
 
 
 def _select_revision(
@@ -80,9 +86,7 @@ def _select_revision(
         members=members,
         ordered_member_ids=commitment.ordered_member_ids,
     )
-    published_metric = choose_published_metric(table, record.primary_metric)
-    published_table = publish_scores(table, published_metric, members)
-    return _Revision(number, record, publication, commitment, by_member, table, published_table)
+    return _Revision(number, record, publication, commitment, by_member, table, members)
 
 
 def build_round_table(committed: CommittedRound) -> ScoreTable:

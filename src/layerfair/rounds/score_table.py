@@ -14,6 +14,7 @@ from layerfair.aggregation.fairness_score import compute_confidence_interval, co
 from layerfair.aggregation.ranks import compute_outlier_limit
 from layerfair.protocol.primary_metric import (
     count_required_members,
+    is_ranking_metric,
     list_preferred_metrics,
     select_score,
 )
@@ -230,7 +231,21 @@ class ScoreTable:
                 "member_count": len(versions),
                 "oldest_version": min(versions),
             }
+        if aucs := self._list_omitted_aucs():
+            headline["omitted"] = {
+                "member_count": len(aucs),
+                "worst_decile_auc": _compute_metric_statistics(aucs, False)["lowest_decile"],
+            }
         return headline
+
+    def _list_omitted_aucs(self) -> list[float]:
+        """An AUC shows that rows of one class are not why a member lacks the headline's score."""
+        if self.metric == "auc" or not is_ranking_metric(self.metric):
+            return []
+        column = self._get_column(self._create_headline_getter(), includes_absent=True)
+        pairs = zip(self.rows.values(), column, strict=True)
+        aucs = (get_score("auc", row) for row, v in pairs if v is None and not row.failed_version)
+        return [auc for auc in aucs if auc is not None]
 
     def _list_last_known_versions(self) -> list[int]:
         """Return the version of each headline score that was not measured on this version."""

@@ -389,9 +389,10 @@ def discard_later_versions(
     retained: RetainedVersion,
     evaluations: Sequence[StoredEvaluation],
     is_automatic: bool,
+    abort_reason: str | None = None,
 ) -> Release | None:
     """Publish a rollback to `retained`. Return the release that replaces a discarded one."""
-    reason = f"an administrator rolled back to version {retained.version}"
+    reason = abort_reason or f"an administrator rolled back to version {retained.version}"
     change.close_candidate("withdrawn", "an administrator rolled training back")
     current = change.releases.current
     published = get_record(change.snapshot, keys.PUBLISHED, Published)

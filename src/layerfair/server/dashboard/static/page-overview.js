@@ -27,6 +27,7 @@ import { countRoundsBetween } from "./round-numbers.js";
 import {
   createMemberName,
   createStateBadges,
+  describeOmittedMembers,
   formatRankedValue,
   listStandings,
   sortStandings,
@@ -121,7 +122,10 @@ function renderScoreNotice(reports, measure) {
   const countMembers = (groups) => groups?.all_members.member_count ?? 0;
   const isPrimary = report.primary_metric !== null && isHeadlineMeasure(measure, report);
   const fallbackCount = countAccuracyFallbacks(report, measure);
-  const omittedCount = countMembers(report.scores.accuracy) - countMembers(report.headline);
+  const omittedCount =
+    countMembers(report.scores.accuracy) -
+    countMembers(report.headline) -
+    (report.headline?.omitted?.member_count ?? 0);
   const lastKnown = summarizeLastKnownScores(reports, measure);
   const sentences = [
     fallbackCount > 0 &&
@@ -130,6 +134,7 @@ function renderScoreNotice(reports, measure) {
     isPrimary &&
       measure.name !== report.primary_metric &&
       `Too few members report the primary metric, ${describeMetric(report.primary_metric)}.`,
+    isPrimary && describeOmittedMembers(report.headline),
     isPrimary &&
       omittedCount > 0 &&
       `These figures omit ${formatCount(omittedCount, "member")} with no ` +

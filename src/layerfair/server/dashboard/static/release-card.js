@@ -5,7 +5,7 @@ import { createElement, getElement, updateChildren } from "./dom.js";
 import { capitalizeText, formatAge, formatCount, formatPercent, formatScore } from "./format.js";
 import { RECALL_AT_RATE_PATTERN, SCORE_LABELS, describeMetric } from "./measures.js";
 import { isInRanges } from "./round-numbers.js";
-import { describeLastKnownScores } from "./standings.js";
+import { describeLastKnownScores, describeOmittedMembers } from "./standings.js";
 
 export const OUTCOMES = {
   won: { label: "Won", verb: "won", color: "green" },
@@ -39,7 +39,8 @@ function describeHeadline(headline) {
     `${capitalizeText(describeMetric(metric))} of the ${formatCount(figures.member_count, "member")} ` +
     `with a known score: worst 10% ${formatPercent(figures.worst_decile)}, ` +
     `mean ${formatPercent(figures.mean)}. ` +
-    (lastKnown ? `These figures include ${lastKnown}. ` : "")
+    (lastKnown ? `These figures include ${lastKnown}. ` : "") +
+    (headline.omitted ? `${describeOmittedMembers(headline)} ` : "")
   );
 }
 

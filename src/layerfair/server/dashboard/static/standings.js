@@ -2,7 +2,7 @@
 
 import { createBadge, createName } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatPercent } from "./format.js";
 import {
   ACCURACY_MEASURE,
   isHeadlineMeasure,
@@ -115,6 +115,16 @@ export function describeLastKnownScores(headline) {
   const { member_count: count, oldest_version: version } = headline.last_known;
   const scores = formatCount(count, "last known score");
   return `${scores} of earlier weights, the oldest of version ${version}`;
+}
+
+/** Says which members have yet to send the headline's score. Returns null if none has. */
+export function describeOmittedMembers(headline) {
+  if (!headline?.omitted) return null;
+  const { member_count: count, worst_decile_auc: auc } = headline.omitted;
+  return (
+    `These figures omit ${formatCount(count, "member")} that last evaluated without this metric; ` +
+    `their worst 10% have an AUC of ${formatPercent(auc)}.`
+  );
 }
 
 export function createMemberName({ memberId }) {
