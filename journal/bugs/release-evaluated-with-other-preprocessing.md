@@ -8,5 +8,8 @@
 - **Failed or rejected:** Letting the candidate win without a comparison, as after a change of shapes, would release an untested model for any changed file.
   A loop that prepares its rows for each model would need another `evaluate` in every adapter.
 - **Remains:** A restarted loop evaluates the last version before the change on the new rows, because it must train on that version.
+  Withholding that score would leave the round without any if all members restart, so it could not commit. References of absent members keep the old preprocessing,
+  and a loop that passes an added licence in `attachments` skips comparisons (`test_added_licence_does_not_stop_comparisons`, an expected failure).
+  Deleting references after every change would leave absent members unprotected for a changed licence. Both need a record of which files affect the rows.
 - **Tests:** `tests/releases/test_release_exports.py::test_loop_evaluates_no_weights_on_the_rows_of_other_attachments`,
   `tests/scoring/test_update_scorer.py::test_previous_scorer_is_judged_with_its_own_attachments`.

@@ -30,5 +30,6 @@ Fixed in the checker. The policy is unchanged.
   them, updates were up to two versions late and some members attended 3% of the rounds.
 - **Rejected:** The largest median without clipping. After one majority of 1e15, it would accept any step of one member.
   The first version let any three live members raise the bound tenfold per round, and kept the medians of discarded versions. The policy does neither.
-- **Limits:** The check does not detect the known issue that a lone member moves a converged model by up to the peak.
+- **A few long updates:** If at most 5% of the members exceed ten medians, they count only with their share of the mean. From 20 members up, the check therefore
+  reports the [known issue](lone-member-exceeds-typical-norm.md) that one member moves a converged model by up to the peak. Most campaigns have fewer members.
 - **Test:** `tests/verification/test_step_lengths.py`.

@@ -1,9 +1,14 @@
 """Open limits of releases."""
 
+import hashlib
+from types import SimpleNamespace
+
 from support.known_issues import check_promise, mark_known_issue
 
 from layerfair.aggregation import EvaluationSummary
 from layerfair.aggregation.releases import PairedEvaluation, ReleaseState, decide_candidate
+from layerfair.client.attachments import check_versions_fit_rows
+from layerfair.errors import ConfigurationError
 
 
 @mark_known_issue("one member's clear loss delays a release by only three candidates")
@@ -21,3 +26,18 @@ def test_candidate_that_ruins_one_member_never_wins():
         )
         outcomes.append(decision.outcome)
     check_promise("won" not in outcomes, outcomes)
+
+
+@mark_known_issue("nothing records which attachments affect the rows")
+def test_added_licence_does_not_stop_comparisons():
+    licence = b"Apache-2.0"
+    revision = {
+        "name": "LICENSE",
+        "digest": hashlib.sha256(licence).hexdigest(),
+        "first_version": 5,
+    }
+    transport = SimpleNamespace(request_json=lambda *_, **__: {"attachments": [revision]})
+    try:
+        check_versions_fit_rows(transport, {"LICENSE": licence}, {"release 1": 4})
+    except ConfigurationError as error:
+        check_promise(False, str(error))

@@ -107,3 +107,12 @@ def test_only_a_step_above_the_bound_is_reported(tmp_path, case):
     assert list_violations(tmp_path / "shorter", rounds, 0.99 * max_step_norm) == []
     (detail,) = list_violations(tmp_path / "longer", rounds, 1.01 * max_step_norm)
     assert detail.startswith(f"round {len(rounds)} changes {NAME} ")
+
+
+@pytest.mark.parametrize(("step_norm", "violation_count"), [(0.03, 0), (1.0, 1)])
+def test_long_step_of_one_member_on_a_converged_model_is_reported(
+    tmp_path, step_norm, violation_count
+):
+    member_ids = [f"m{index}" for index in range(100)]
+    rounds = [create_round(norm, member_ids) for norm in (1, 0.1, 0.01, 0.001)]
+    assert len(list_violations(tmp_path, [*rounds, {"late": 1000}], step_norm)) == violation_count

@@ -20,6 +20,7 @@ _MIN_MEAN_SQUARE = 1e-36
 _REPORTED_COSINE_TOLERANCE = 1e-5
 # No update counts for more than this multiple of the largest median norm so far.
 _MAX_NORM_RATIO = 10
+_MEMBERS_PER_OUTLIER = 20
 # The servers may ignore a member's first norm above this, so that its next norm is a first one too.
 _MAX_UNCONFIRMED_NORM = 1e6
 # A member that has reported no loss for this many versions may count as having left.
@@ -96,9 +97,15 @@ class _NormBound:
         return replace(self, clipped_norms=norms, max_median=median)
 
     def compute_max_typical_norm(self) -> float:
-        """After the median has fallen, a norm still counts up to the earlier typical norms."""
+        """After the median has fallen, a norm still counts up to the earlier typical norms.
+
+        If at most 5% of the members have such norms, they count only with their share of the mean.
+        """
         norms = self.clipped_norms.values()
-        return max(_MAX_NORM_RATIO * statistics.median_high(norms), *norms)
+        limit = _MAX_NORM_RATIO * statistics.median_high(norms)
+        if _MEMBERS_PER_OUTLIER * sum(norm > limit for norm in norms) <= len(norms):
+            return max(limit, statistics.fmean(min(norm, self.max_median) for norm in norms))
+        return max(limit, *norms)
 
 
 def check_step_lengths(history: History) -> Iterator[Violation]:
