@@ -21,6 +21,7 @@ class Alliance:
     """Each score is a mean over sampled fraud rows. The small and the tiny members come last."""
 
     def __init__(self, seed, member_count, small_share, tiny_share):
+        self.has_matrices = True
         self.generator = generator = np.random.default_rng(seed)
         self.member_ids = [f"m{index}" for index in range(member_count)]
         counts = [round(share * member_count) for share in (small_share, tiny_share)]
@@ -43,7 +44,9 @@ class Alliance:
             score = float(np.mean(model_errors < NormalDist().inv_cdf(true_score)))
             accuracy, metrics = (score, {}) if metric == "accuracy" else (0.99, {metric: score})
             summary = summarize_evaluation(Evaluation(0.1, accuracy, 100 * count, metrics=metrics))
-            summaries.append(replace(summary, balanced_sample_count=4 * count))
+            summaries.append(
+                replace(summary, balanced_sample_count=4 * count) if self.has_matrices else summary
+            )
         return PairedEvaluation(*summaries)
 
     def decide_candidate(self, metric, candidate, release):
@@ -104,6 +107,13 @@ def test_noise_of_members_with_one_or_two_fraud_rows_decides_nothing(
     alliances = list_alliances(small_share=0, tiny_share=0.4)
     outcomes = [alliance.decide_candidate(metric, 0.75 + gain, 0.75) for alliance in alliances]
     assert set(outcomes) == {expected_outcome}
+
+
+@pytest.mark.parametrize("metric", ["average_precision", "recall_at_0.01"])
+def test_noise_of_members_without_confusion_matrices_does_not_count_as_clear_falls(metric):
+    for alliance in list_alliances(small_share=0, tiny_share=0.4):
+        alliance.has_matrices = False
+        assert alliance.decide_candidate(metric, 0.78, 0.75) == "won"
 
 
 @pytest.mark.parametrize("metric", METRICS)

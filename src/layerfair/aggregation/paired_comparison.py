@@ -14,7 +14,11 @@ from layerfair.aggregation.fairness_score import count_effective_rows
 from layerfair.aggregation.ranks import get_ranked_value
 from layerfair.aggregation.records import EvaluationSummary, FloatArray
 from layerfair.aggregation.settings import AggregationSettings
-from layerfair.protocol.primary_metric import count_required_members, list_preferred_metrics
+from layerfair.protocol.primary_metric import (
+    count_required_members,
+    is_ranking_metric,
+    list_preferred_metrics,
+)
 
 # The name of a primary metric, or "loss".
 Metric = str
@@ -30,6 +34,8 @@ _FORGETTING_RATE = 0.05
 _CLEAR_CHANGE = 0.05
 # The `balanced_sample_count` of two rows of a rare class, where one row moves a recall by half.
 _MAX_NOISY_SAMPLE_COUNT = 8
+# The share of the rare class, for a member that sends no confusion matrix.
+_PRESUMED_RARE_SHARE = 0.01
 # The number of standard errors by which such members must differ from the others, as a group.
 _MIN_NOISY_DEVIATION = 2.5
 # A smaller difference of scores is a rounding error.
@@ -119,6 +125,18 @@ def list_score_pairs(
     return [pairs for pairs in all_pairs if len(pairs.member_ids) >= min_count]
 
 
+def estimate_row_count(
+    metric: Metric, sample_count: int, balanced_sample_count: int | None
+) -> float:
+    """Return `count_effective_rows`. Some scores are means over only the rows of the rare class.
+
+    Without a confusion matrix, counting all rows for them would make one missed row a clear fall.
+    """
+    if balanced_sample_count is None and metric != "auc" and is_ranking_metric(metric):
+        return max(1.0, _PRESUMED_RARE_SHARE * sample_count)
+    return count_effective_rows(metric, sample_count, balanced_sample_count)
+
+
 def collect_score_pairs(evaluations: Mapping[str, PairedEvaluation], metric: Metric) -> ScorePairs:
     """Return the scores of the members that report `metric`, which may be none."""
     rows = {}
@@ -126,7 +144,7 @@ def collect_score_pairs(evaluations: Mapping[str, PairedEvaluation], metric: Met
         scores = [_get_score(e, metric) for e in (pair.candidate, pair.release or pair.candidate)]
         counts = pair.candidate.sample_count, pair.candidate.balanced_sample_count
         if None not in scores:
-            rows[member_id] = (*scores, count_effective_rows(metric, *counts))
+            rows[member_id] = (*scores, estimate_row_count(metric, *counts))
     columns = np.array(list(rows.values()), np.float64).reshape(-1, 3).T
     return ScorePairs(metric, list(rows), *columns)
 

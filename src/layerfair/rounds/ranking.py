@@ -8,11 +8,11 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from layerfair.aggregation.fairness_score import count_effective_rows
 from layerfair.aggregation.paired_comparison import (
     SCORE_TOLERANCE,
     ScorePairs,
     estimate_gain,
+    estimate_row_count,
     find_noisy_members,
     list_compared_metrics,
 )
@@ -73,7 +73,7 @@ def _collect_scores(tables: Sequence[ScoreTable], metric: str) -> tuple[FloatArr
             if row.failed_version is not None:
                 table_scores[index] = np.nan if metric == "loss" else 0.0
             elif score is not None:
-                row_count = count_effective_rows(
+                row_count = estimate_row_count(
                     metric, row.sample_count or 0, row.balanced_sample_count
                 )
                 table_scores[index], table_counts[index] = score, max(1, row_count)
