@@ -17,7 +17,7 @@ import pytest
 from support.stand_ins import adapter, create_model, nn, torch
 
 from layerfair import Evaluation
-from layerfair.client import Release, Transport
+from layerfair.client import Client, Transport
 from layerfair.client.references import ReferenceSender
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
@@ -113,12 +113,38 @@ def test_reference_is_sent_once_per_release_and_seldom(tmp_path):
     local_model = mock.Mock(**{"take_training_rows.return_value": {"0": FEATURES.numpy()}})
     for version, release_number in {1: 1, 5: 2, 9: 3, 20: 3, 153: 3, 170: 8, 171: 9}.items():
         client.upload_reference.side_effect = lambda _, v=version: sent_versions.append(v)
+        client.get_status.return_value = {"releases": {"current": {"number": release_number}}}
         sender = ReferenceSender(client, local_model, lambda: True)  # As after a restart.
-        sender.send_if_due(Release(release_number, "", 0, {}), evaluation, version)
+        sender.send_if_due(evaluation, version)
     assert sent_versions == [1, 9, 153, 170]
 
-    sender.send_if_due(Release(10, "", 0, {}), Evaluation(0.5, None, 10), 200)
+    client.get_status.return_value["replacement_version"] = 172
+    ReferenceSender(client, local_model, lambda: True).send_if_due(Evaluation(0.5, None, 10), 172)
     assert client.upload_reference.call_args.args[0].output_kind == "values"
+
+
+def test_reference_follows_the_first_training_without_a_release_or_held_out_rows(tmp_path):
+    adapter.save_initial_model(model := create_model(), path := tmp_path / "initial.safetensors")
+    with LocalCluster.create(tmp_path, path, 1, ["a"], cpu_count=2) as cluster:
+        kit = cluster.member_kits["a"]
+        adapter.run_member(kit, model, train, lambda _: Evaluation(None, None, 0), once=True)
+        assert np.abs(fetch_reference(cluster).quantiles["0"].mean(axis=0) - 5).max() < 0.3
+
+        # These runs have already contributed, and their state does not show the reference.
+        for index, options in enumerate([{"send_reference": False}, {"add_noise": dict}]):
+            with Client(kit) as client:
+                assert client.submit_reference(FEATURES.numpy())
+            options["state_directory"] = tmp_path / f"state-{index}"
+            adapter.run_member(kit, model, train, evaluate, once=True, **options)
+            assert fetch_reference(cluster) is None
+
+
+def test_rows_with_a_privacy_budget_get_no_reference_from_a_later_run(tmp_path, caplog):
+    with create_cluster(tmp_path, model := create_model()) as cluster:
+        run_rounds(cluster, model, add_noise=dict)
+        run_rounds(cluster, model)
+        assert fetch_reference(cluster) is None
+    assert "its rows have a privacy budget" in caplog.text
 
 
 def test_unsupported_model_trains_as_before_and_logs_the_cause_once(tmp_path, caplog):
@@ -173,7 +199,7 @@ def test_sample_has_distinct_training_rows_from_the_whole_epoch():
         with torch.no_grad():
             model(-1 - rows)
         for batch in rows.repeat(2, 1).split(100):
-            model(input=batch)
+            model(input=batch).sum().backward()
 
     random_state = torch.get_rng_state()
     (sample,) = (rows := sample_rows(model, run_calls)).values()
@@ -182,13 +208,23 @@ def test_sample_has_distinct_training_rows_from_the_whole_epoch():
     assert sample.min() >= 0
     assert 2300 < sample.mean() < 2700
     assert torch.equal(torch.get_rng_state(), random_state)
-    assert len(sample_rows(model, lambda: [model(FEATURES[:50, :1]) for _ in range(9)])["0"]) == 50
+    rows = sample_rows(model, lambda: [model(FEATURES[:50, :1]).sum().backward() for _ in range(9)])
+    assert len(rows["0"]) == 50
+
+
+def test_small_trainings_accumulate_their_rows():
+    sampler, row_counts = InputSampler(model := nn.Linear(8, 1)), []
+    for batch in FEATURES[:120].split(40):
+        with sampler.sample_calls():
+            model(batch).sum().backward()
+        row_counts.append(len(sampler.take_rows()["0"]))
+    assert row_counts == [40, 80, 40]
 
 
 def test_labels_are_never_sampled():
     class Model(nn.Module):
         def forward(self, numbers, categories=None, labels=None, mask=None):
-            return numbers
+            return numbers * torch.ones((), requires_grad=True)
 
     model = Model()
     for call, expected_names in [
@@ -196,7 +232,7 @@ def test_labels_are_never_sampled():
         (lambda: model(categories=LABELS + 7, numbers=FEATURES, labels=LABELS), ["0", "1"]),
         (lambda: model(FEATURES, None, LABELS, LABELS + 7), ["0", "mask"]),
     ]:
-        rows = sample_rows(model, call)
+        rows = sample_rows(model, lambda call=call: call().sum().backward())
         assert list(rows) == expected_names
         assert rows[expected_names[1]].min() == 7
 
@@ -211,16 +247,20 @@ def test_labels_are_never_sampled():
     ],
 )
 def test_unsupported_inputs_never_fail_the_training(inputs, message):
-    model = nn.Identity()
+    class Model(nn.Module):
+        def forward(self, rows):
+            return torch.ones((), requires_grad=True) + 1
+
+    model = Model()
     with pytest.raises(InvalidModelError, match=message or None):
-        sample_rows(model, lambda: [model(item) for item in inputs])
+        sample_rows(model, lambda: [model(item).backward() for item in inputs])
 
 
 def test_copies_and_pickles_of_an_observed_module_hold_no_rows():
     model, copies = nn.Linear(8, 2), []
 
     def run_calls():
-        model(FEATURES[:100])
+        model(FEATURES[:100]).sum().backward()
         torch.save(model, buffer := io.BytesIO())
         assert len(buffer.getvalue()) < FEATURES[:100].nbytes
         copies.extend([copy.deepcopy(model), pickle.loads(pickle.dumps(model))])
@@ -228,6 +268,35 @@ def test_copies_and_pickles_of_an_observed_module_hold_no_rows():
             assert torch.equal(copied(FEATURES), model.forward(FEATURES))
 
     assert len(sample_rows(model, run_calls)["0"]) == 100
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_observed_module_and_its_copies_can_be_scripted_and_loaded_safely():
+    model, copies = nn.Linear(8, 2), []
+
+    def run_calls():
+        model(FEATURES).sum().backward()
+        torch.save(model, buffer := io.BytesIO())
+        with torch.serialization.safe_globals([nn.Linear]):
+            loaded = torch.load(io.BytesIO(buffer.getvalue()), weights_only=True)
+        copies.extend([torch.jit.script(model), copy.deepcopy(model), loaded])
+
+    sample_rows(model, run_calls)
+    assert "__call__" not in vars(nn.Linear)
+    assert all(torch.equal(torch.jit.script(item)(FEATURES), model(FEATURES)) for item in copies)
+
+
+def test_overlapping_samplers_of_one_class_keep_their_own_rows():
+    models = nn.Linear(8, 2), nn.Linear(8, 2)
+    samplers = list(map(InputSampler, models))
+    with ExitStack() as first, ExitStack() as second:
+        first.enter_context(samplers[0].sample_calls())
+        second.enter_context(samplers[1].sample_calls())
+        models[0](FEATURES[:10]).sum().backward()
+        first.close()
+        models[1](FEATURES[:20]).sum().backward()
+    assert [len(sampler.get_rows()["0"]) for sampler in samplers] == [10, 20]
+    assert "__call__" not in vars(nn.Linear)
 
 
 @pytest.mark.slow
@@ -242,7 +311,7 @@ def test_compiled_module_still_has_one_graph(is_in_place):
         model.compile(backend="eager", fullgraph=True)
     else:
         model = torch.compile(model, backend="eager", fullgraph=True)
-    assert len(sample_rows(model, lambda: model(FEATURES))["0"]) == len(FEATURES)
+    assert len(sample_rows(model, lambda: model(FEATURES).sum().backward())["0"]) == len(FEATURES)
 
 
 @pytest.mark.parametrize("has_module", [False, True])
@@ -268,3 +337,18 @@ def test_flower_client_sends_a_reference(tmp_path, has_module):
         assert np.abs(fetch_reference(cluster).quantiles["0"].mean(axis=0) - 5).max() < 0.3
         flower.run_member(kit, client, tensor_names=names, round_count=2, add_noise=dict, **options)
         assert fetch_reference(cluster) is None
+
+
+def test_flower_client_without_a_module_or_rows_logs_the_cause(tmp_path, caplog):
+    class ArrayClient:
+        def fit(self, arrays, config):
+            return [array + 1 for array in arrays], 10, {}
+
+        def evaluate(self, arrays, config):
+            return 0.5, 10, {"accuracy": 0.5}
+
+    with create_cluster(tmp_path, model := create_model()) as cluster:
+        options = {"tensor_names": list(model.state_dict()), "round_count": 2}
+        flower = pytest.importorskip("layerfair.flower")
+        flower.run_member(cluster.member_kits["a"], ArrayClient(), **options)
+    assert caplog.text.count("pass training_rows") == 1

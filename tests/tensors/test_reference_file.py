@@ -11,6 +11,7 @@ from layerfair.tensors.reference_file import (
     decode_reference,
     encode_reference,
     hash_counters,
+    name_rows,
 )
 
 METADATA = {"layerfair.output_kind": "logits"}
@@ -19,6 +20,11 @@ TENSORS = {"quantiles.x": np.zeros((16, 2), np.float32)}
 
 def draw_normal(*shape):
     return np.random.default_rng(0).standard_normal(shape)
+
+
+def summarize_column(values):
+    """Another input makes the rows distinct."""
+    return build_reference({"x": values, "id": np.arange(len(values))}, "values").quantiles["x"]
 
 
 def test_counters_give_the_published_outputs_of_splitmix64():
@@ -61,7 +67,7 @@ def test_quantiles_keep_categories_and_missing_values_but_no_value_of_a_single_r
 def test_no_quantile_is_the_value_of_a_customer_with_many_rows(rows_per_customer, dtype):
     incomes = np.exp(11 + draw_normal(1000 // rows_per_customer)).astype(dtype)
     rows = incomes.repeat(rows_per_customer)
-    quantiles = build_reference({"x": rows}, "values").quantiles["x"]
+    quantiles = summarize_column(rows)
     assert not np.isin(quantiles, incomes).any()
     assert 0 < quantiles.min() <= quantiles.max() <= incomes.max()
     assert quantiles.mean() == pytest.approx(rows.mean(), rel=0.1)
@@ -69,7 +75,35 @@ def test_no_quantile_is_the_value_of_a_customer_with_many_rows(rows_per_customer
 
 def test_common_value_stays_exact():
     rows = np.where(draw_normal(1000) > 0, 2**62 + 1, np.arange(1000))
-    assert 2**62 + 1 in build_reference({"x": rows}, "values").quantiles["x"].tolist()
+    assert 2**62 + 1 in summarize_column(rows).tolist()
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.int64])
+@pytest.mark.parametrize(
+    "shares",
+    [
+        {5411: 0.5, 5812: 0.5},
+        {5411: 0.2, 5812: 0.2, 5541: 0.2, 4111: 0.2, 742: 0.2},
+        {5411: 0.18, 5812: 0.12, **dict.fromkeys(range(3000, 8000, 100), 0.014)},
+    ],
+)
+def test_frequent_codes_of_four_digits_stay_exact(shares, dtype):
+    rows = np.repeat(list(shares), [round(1000 * share) for share in shares.values()])
+    assert {5411, 5812} <= set(summarize_column(rows.astype(dtype)).tolist())
+
+
+def test_repeated_row_counts_once_and_the_sample_is_bounded():
+    rows = draw_normal(5000, 3)
+    expected = build_reference({"x": rows}, "values").quantiles
+    repeated = np.vstack([rows[::-1], rows[:1].repeat(5000, axis=0)])
+    np.testing.assert_equal(build_reference({"x": repeated}, "values").quantiles, expected)
+    assert build_reference({"x": rows[:3].repeat(30, axis=0)}, "values") is None
+
+
+@pytest.mark.parametrize("rows", [draw_normal(10, 64).tolist(), list(draw_normal(100, 64))])
+def test_list_of_rows_is_not_taken_for_inputs(rows):
+    with pytest.raises(TypeError, match="convert a list of rows"):
+        name_rows(rows)
 
 
 @pytest.mark.parametrize("shape", [(MIN_SOURCE_ROW_COUNT - 1, 2), (64, 3, 64, 64)])

@@ -1,6 +1,8 @@
 """No update bypasses `add_noise`, and all runs together stay within a private `round_count`."""
 
+import copy
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -19,6 +21,7 @@ from support.torch_models import (
 
 import layerfair
 from layerfair import Client, InvalidUpdateError
+from layerfair.torch.opacus_detection import OpacusDetector
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::RuntimeWarning")
 NOISE = 0.125
@@ -94,10 +97,13 @@ def test_add_noise_receives_the_weight_change_of_each_sent_tensor_once(tmp_path,
         adapter.run_member(cluster.member_kits["a"], model, train, evaluate, **options)
     base, trained = Network().state_dict(), model.state_dict()
     omitted_names = {"frozen.weight", "frozen.bias", "head.weight", "head.bias", "encoder.weight"}
+    omitted_names |= (buffer_names := {"scale", "norm.num_batches_tracked"})
     assert received.keys() == base.keys() - omitted_names
     for name, array in received.items():
         np.testing.assert_array_equal(array, trained[name] - base[name])
-    assert not any(uploads[0].pop(name).any() for name in ("head.weight", "head.bias"))
+    assert not any(
+        uploads[0].pop(name).any() for name in ("head.weight", "head.bias", *buffer_names)
+    )
     assert uploads[0].keys() == {*received, "encoder.weight"}
     assert has_only_noise(uploads[0])
 
@@ -147,25 +153,138 @@ def test_restarts_share_the_budget(tmp_path, monkeypatch, caplog):
     assert list(map(has_only_noise, uploads)) == [True, True, True, False]
 
 
-def test_an_opacus_optimizer_that_the_body_creates_shares_the_budget(tmp_path, monkeypatch):
-    opacus, uploads = pytest.importorskip("opacus"), capture_uploads(monkeypatch)
-
-    def train_privately(model):
-        wrapped, optimizer, loader = opacus.PrivacyEngine().make_private(
-            module=model,
+def make_private(model):
+    return (
+        pytest.importorskip("opacus")
+        .PrivacyEngine()
+        .make_private(
+            module=model.train(),
             optimizer=torch.optim.SGD(model.parameters(), lr=0.1),
             data_loader=create_loader(),
             noise_multiplier=1,
             max_grad_norm=1,
         )
-        train_epoch(wrapped, optimizer, loader)
-        wrapped.to_standard_module()
+    )
+
+
+def train_privately(model):
+    wrapped, optimizer, loader = make_private(model)
+    train_epoch(wrapped, optimizer, loader)
+    wrapped.to_standard_module()
+
+
+def train_copy_privately(model):
+    train_privately(copied := copy.deepcopy(model))
+    model.load_state_dict(copied.state_dict())
+
+
+def train_privately_in_thread(model):
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(train_copy_privately, model).result()
+
+
+class ModuleClient:
+    def __init__(self, model, train):
+        self.model, self.train = model, train
+
+    def fit(self, arrays, config):
+        tensors = map(torch.tensor, arrays)
+        self.model.load_state_dict(dict(zip(self.model.state_dict(), tensors, strict=True)))
+        self.train(self.model)
+        return [tensor.numpy() for tensor in self.model.state_dict().values()], 10, {}
+
+    def evaluate(self, arrays, config):
+        return 0.5, 10, {"accuracy": 0.5}
+
+
+def run_torch_member(kit_directory, train, **options):
+    adapter.run_member(kit_directory, create_model(), train, evaluate, **options)
+
+
+def run_flower_member(kit_directory, train, **options):
+    client = ModuleClient(create_model(), train)
+    pytest.importorskip("layerfair.flower").run_member(kit_directory, client, **options)
+
+
+@pytest.mark.parametrize(
+    ("run_member", "train"),
+    [
+        (run_torch_member, train_privately),
+        (run_torch_member, train_copy_privately),
+        (run_flower_member, train_privately_in_thread),
+    ],
+)
+def test_an_opacus_optimizer_that_the_body_creates_shares_the_budget(
+    tmp_path, monkeypatch, run_member, train
+):
+    uploads = capture_uploads(monkeypatch)
+    monkeypatch.setattr(Client, "upload_reference", lambda *_: pytest.fail("sent a reference"))
+    with create_cluster(tmp_path, create_model()) as cluster:
+        for options in ({"once": True}, {}, {}, {"once": True}):
+            run_member(cluster.member_kits["a"], train, round_count=2, **options)
+    assert len(uploads) == 2
+
+
+def test_a_budget_for_cron_is_refused_without_privacy(tmp_path, monkeypatch):
+    uploads = capture_uploads(monkeypatch)
+    with (
+        create_cluster(tmp_path, create_model()) as cluster,
+        pytest.raises(ValueError, match="the training used neither"),
+    ):
+        run_torch_member(cluster.member_kits["a"], train, round_count=2, once=True)
+    assert not uploads
+
+
+def test_a_private_step_belongs_to_one_of_several_loops():
+    models = create_model(), create_model()
+    detectors = [OpacusDetector(model.parameters) for model in models]
+
+    def train_second_model():
+        with detectors[1].watch_training():
+            train_copy_privately(models[1])
+
+    with detectors[0].watch_training(), ThreadPoolExecutor(1) as executor:
+        executor.submit(train_second_model).result()
+    assert [detector.is_detected() for detector in detectors] == [False, True]
+
+
+@pytest.mark.parametrize("options", [{"add_noise": replace_with_noise}, {"local_tensors": ["2.*"]}])
+def test_an_unsent_update_is_discarded_if_it_discloses_more(tmp_path, monkeypatch, options):
+    def interrupt_upload(*arguments):
+        raise KeyboardInterrupt
 
     with create_cluster(tmp_path, create_model()) as cluster:
-        for _ in range(2):
-            kit_directory, model = cluster.member_kits["a"], create_model()
-            adapter.run_member(kit_directory, model, train_privately, evaluate, round_count=2)
-    assert len(uploads) == 2
+        with monkeypatch.context() as patch:
+            patch.setattr(Client, "submit_file", interrupt_upload)
+            with pytest.raises(KeyboardInterrupt):
+                run_torch_member(cluster.member_kits["a"], train, once=True)
+        uploads = capture_uploads(monkeypatch)
+        run_torch_member(cluster.member_kits["a"], train, once=True, **options)
+    (upload,) = uploads
+    assert has_only_noise(upload) if "add_noise" in options else not upload["2.bias"].any()
+
+
+def test_noise_reaches_no_buffer_but_batch_statistics(tmp_path):
+    def create_network():
+        model = Network()
+        model.register_buffer("offsets", torch.arange(3))
+        model.frozen.register_buffer("mean", torch.zeros(8))
+        model.frozen.register_buffer("var", torch.ones(8))
+        return model
+
+    def add_noise(update):
+        return {name: np.ones(array.shape) for name, array in update.items()}
+
+    with create_cluster(tmp_path, create_network(), min_updates=2) as cluster:
+        for kit in cluster.member_kits.values():
+            adapter.run_member(
+                kit, create_network(), train, evaluate, add_noise=add_noise, once=True
+            )
+        with Client(kit) as client:
+            weights = client.fetch_model(0, timeout=120).weights
+    buffers = create_network().named_buffers()
+    changed_names = {name for name, tensor in buffers if not np.array_equal(weights[name], tensor)}
+    assert changed_names == {"norm.running_mean", "norm.running_var"}
 
 
 def test_a_flower_member_adds_noise_within_its_budget(tmp_path, monkeypatch):

@@ -18,7 +18,6 @@ from layerfair.client.local_tensors import (
 )
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.random_state import preserve_random_state
-from layerfair.client.references import ReferenceSender
 from layerfair.client.releases import Candidate, Release
 from layerfair.client.version_tensors import find_version_tensors
 from layerfair.errors import LayerfairError
@@ -42,16 +41,11 @@ _CLEAR_CHANGE = 0.05
 
 def wait_for_due_candidate(client: Client) -> None:
     started_at = time.monotonic()
-    with _log_failure(client):
+    with log_failure(client):
         while (client.get_status().get("releases") or {}).get("is_candidate_due"):
             if (elapsed_seconds := time.monotonic() - started_at) > _BUILD_TIMEOUT_SECONDS:
                 return
             time.sleep(0.1 + elapsed_seconds / 4)
-
-
-def withdraw_reference(references: ReferenceSender) -> None:
-    with _log_failure(references.client, "this member's reference is not deleted yet"):
-        references.withdraw_if_disallowed()
 
 
 def compare_candidate(
@@ -59,13 +53,12 @@ def compare_candidate(
     local_model: LocalModel,
     reporter: ConsoleReporter,
     loaded_version: int,
-    references: ReferenceSender,
     attachments: Mapping[str, bytes] | None,
 ) -> bool:
     """Evaluate the candidate that awaits this member and the release, or return False."""
     candidate = version_tensors = None
     local_weights = release_tensors = local_model.get_local_weights()
-    with _log_failure(client):
+    with log_failure(client):
         if received := client.fetch_candidate():
             versions = {
                 f"{type(item).__name__.lower()} {item.number}": item.version
@@ -97,15 +90,12 @@ def compare_candidate(
     release_evaluation = evaluate_weights(release, release_tensors) if release else None
     evaluation = evaluate_weights(candidate, local_weights)
     alternative = evaluate_weights(candidate, version_tensors) if version_tensors else evaluation
-    with _log_failure(client), suppress(EvaluationWindowClosedError):
+    with log_failure(client), suppress(EvaluationWindowClosedError):
         if version_tensors and _is_better(alternative, evaluation):
             save_candidate_tensors(client, candidate, version_tensors)
             evaluation = alternative
         client.submit_candidate_evaluation(candidate, evaluation, release_evaluation)
-    if release and release_evaluation:
-        with _log_failure(client, "this member's reference is not sent yet"):
-            references.send_if_due(release, release_evaluation, loaded_version)
-    with _log_failure(client, "the local tensors of older candidates are not deleted yet"):
+    with log_failure(client, "the local tensors of older candidates are not deleted yet"):
         delete_unused_tensors(client)
     return True
 
@@ -141,7 +131,7 @@ def _is_better(first: Evaluation, second: Evaluation) -> bool:
 
 
 @contextmanager
-def _log_failure(
+def log_failure(
     client: Client, consequence: str = "no candidate is evaluated in this round"
 ) -> Iterator[None]:
     """Limit the block's retries and suppress its failure, so that training continues."""

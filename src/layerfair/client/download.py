@@ -39,7 +39,12 @@ from layerfair.protocol.encodings import QUANTIZED_HEADER, decode_flags
 from layerfair.protocol.primary_metric import DEFAULT_PRIMARY_METRIC, PRIMARY_METRIC_HEADER
 from layerfair.protocol.stand_in_tasks import PROGRAM_METADATA_KEY
 from layerfair.tensors import Weights
-from layerfair.tensors.model_file import TIED_METADATA_KEY, get_frozen_names, view_weights
+from layerfair.tensors.model_file import (
+    BUFFERS_METADATA_KEY,
+    TIED_METADATA_KEY,
+    get_frozen_names,
+    view_weights,
+)
 from layerfair.tensors.step_file import StepFileError, apply_step_files
 
 logger = logging.getLogger("layerfair.client")
@@ -61,6 +66,8 @@ class Model:
     published_weights: Mapping[str, NDArray[Any]] = field(repr=False)
     frozen_names: frozenset[str] = field(default=frozenset(), repr=False, kw_only=True)
     quantized_names: frozenset[str] = field(default=frozenset(), repr=False, kw_only=True)
+    buffer_names: frozenset[str] = field(default=frozenset(), repr=False, kw_only=True)
+    """Those that the file lists. It may omit integer tensors and BatchNorm's statistics."""
     tied_groups: Sequence[Sequence[str]] = field(default=(), repr=False, kw_only=True)
     program: str | None = field(default=None, repr=False, kw_only=True)
     """What a stand-in worker runs. A member never does."""
@@ -91,6 +98,7 @@ def view_model(
         weights,
         frozen_names=get_frozen_names(header),
         quantized_names=frozenset(compress(sorted(weights), flags)),
+        buffer_names=frozenset(json.loads(header.metadata.get(BUFFERS_METADATA_KEY, "[]"))),
         tied_groups=json.loads(header.metadata.get(TIED_METADATA_KEY, "[]")),
         program=header.metadata.get(PROGRAM_METADATA_KEY),
     )

@@ -39,6 +39,14 @@ class LocalModel(Protocol):
         """Return the published names of the tensors that stay with the member."""
         return []
 
+    def is_local(self, published_name: str) -> bool:
+        """Unlike `list_local_names`, this needs no loaded version."""
+        return False
+
+    def list_buffer_names(self) -> list[str]:
+        """Return the published names of the tensors that the framework declares as buffers."""
+        return []
+
     def select_loadable_weights(self, local_weights: Mapping[str, Any]) -> Mapping[str, Any]:
         """Return earlier local tensors as the model can load them, or none if they do not fit."""
         return local_weights
@@ -56,7 +64,10 @@ class LocalModel(Protocol):
         return
 
     def take_training_rows(self) -> Inputs | None:
-        """Return a sample for the reference, or raise InvalidModelError with the obstacle."""
+        """Return a sample for the reference, or raise InvalidModelError with the obstacle.
+
+        A loop that is not meant to send references returns None.
+        """
         return None
 
     def has_privacy_budget(self) -> bool:

@@ -19,11 +19,7 @@ from layerfair.client.api import Client
 from layerfair.client.attachments import check_attachments
 from layerfair.client.best_versions import delete_discarded_versions, keep_version
 from layerfair.client.challengers import LoopComparison
-from layerfair.client.comparison import (
-    compare_candidate,
-    wait_for_due_candidate,
-    withdraw_reference,
-)
+from layerfair.client.comparison import compare_candidate, wait_for_due_candidate
 from layerfair.client.delta_file import UploadDtype
 from layerfair.client.download import Model
 from layerfair.client.errors import (
@@ -35,8 +31,14 @@ from layerfair.client.lineage import record_update_round
 from layerfair.client.local_model import LocalModel as LocalModel
 from layerfair.client.local_model import TrainingCancelledError
 from layerfair.client.loop_lock import iterate_exclusively
-from layerfair.client.noise import NoiseFunction, compute_noisy_changes
-from layerfair.client.outbox import discard_damaged_update, get_update_id, load_update, save_update
+from layerfair.client.noise import NoiseFunction, compute_noisy_changes, list_withheld_buffers
+from layerfair.client.outbox import (
+    discard_damaged_update,
+    discard_disclosing_update,
+    get_update_id,
+    load_update,
+    save_update,
+)
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.references import ReferenceSender
 from layerfair.client.staged_tensors import commit_staged_tensors, delete_staged_tensors
@@ -81,7 +83,7 @@ class MemberOptions(TypedDict, total=False):
     evaluate_candidates: bool
     """Compare each candidate with the current release, after the round's upload."""
     send_reference: bool
-    """With a release, send input quantiles for a stand-in. Never with `add_noise` or Opacus."""
+    """Send input quantiles for a stand-in. Never with `add_noise` or Opacus."""
     keep_best_of: int | None
     """Keep on disk the version with the lowest loss among this many latest versions."""
     settings: dict[str, Any]
@@ -119,11 +121,8 @@ def iterate_versions(
     def is_private() -> bool:
         return add_noise is not None or local_model.has_privacy_budget()
 
-    if round_count is not None and (round_count < 1 or (once and not is_private())):
-        raise ValueError(
-            "round_count must be at least 1 and excludes once, except with add_noise or Opacus, "
-            f"received {round_count=}, {once=}"
-        )
+    if round_count is not None and round_count < 1:
+        raise ValueError(f"round_count must be at least 1, received {round_count}")
     keep_best_of = options.get("keep_best_of")
     if keep_best_of is not None and (type(keep_best_of) is not int or keep_best_of < 1):
         raise ValueError(f"keep_best_of must be a positive integer, received {keep_best_of!r}")
@@ -197,8 +196,15 @@ class _MemberLoop:
             commit_staged_tensors(self.client.transport.state_directory)
         else:
             delete_staged_tensors(self.client.transport.state_directory)
+        discard_disclosing_update(
+            self._outbox_path,
+            self.client.upload_dtype,
+            self.counter.is_private(),
+            self.local_model.is_local,
+        )
         self._send_saved_update()
         status = self.client.get_status()
+        self.references.withdraw_if_disallowed()
         version = status["published_version"]
         if not self._has_contributed(status):
             version -= 1
@@ -225,11 +231,19 @@ class _MemberLoop:
                     with request_metric(metric):
                         self._compare_last_candidate(base)
                 return
-            if evaluation.loss is None and evaluation.sample_count:
+            is_trained = evaluation.loss is not None or not evaluation.sample_count
+            if not is_trained:
                 self._save_zero_update(base, evaluation, "not trained, as its evaluation failed")
             else:
                 yield version
+                if once and counter.round_count and not counter.is_private():
+                    self.local_model.discard_training()
+                    raise ValueError(
+                        "round_count excludes once, except with add_noise or Opacus, and the "
+                        f"training used neither; received round_count={counter.round_count}"
+                    )
                 if counter.is_exhausted():  # The training has created an optimizer of Opacus.
+                    self.references.withdraw_if_disallowed()
                     self.local_model.discard_training()
                     version -= 1
                     continue
@@ -248,8 +262,10 @@ class _MemberLoop:
             receipt = self._send_saved_update()
             counter.add_update(receipt)
             is_first = is_first and not receipt
-            withdraw_reference(self.references)
+            self.references.withdraw_if_disallowed()
             if evaluate_candidates:
+                if is_trained:
+                    self.references.send_if_due(evaluation, version)
                 with self._explain_replacement(math.inf), request_metric(metric):
                     self._compare_candidate(version)
                     self.challenge.compare_if_due()
@@ -271,7 +287,7 @@ class _MemberLoop:
 
     def _compare_candidate(self, version: int) -> bool:
         return compare_candidate(
-            self.client, self.local_model, self.reporter, version, self.references, self.attachments
+            self.client, self.local_model, self.reporter, version, self.attachments
         )
 
     def _compare_last_candidate(self, last_model: Model) -> None:
@@ -357,11 +373,15 @@ class _MemberLoop:
         trained = join_tied_changes(base, trained)
         names = self.local_model.list_local_names()
         if self.add_noise is not None:
+            names = sorted(
+                {*names, *list_withheld_buffers(base, self.local_model.list_buffer_names())}
+            )
             # The direction of `trained` would disclose whether the training diverged.
             changes = compute_noisy_changes(self.add_noise, base, trained, names)
             trained = Delta(changes, self.update_direction)
         self.counter.reserve_update()
-        save_update(self._outbox_path, base, trained, evaluation, dtype, attempt_number, names)
+        path, is_private = self._outbox_path, self.counter.is_private()
+        save_update(path, base, trained, evaluation, dtype, attempt_number, names, is_private)
 
     def _send_saved_update(self) -> Receipt | None:
         if not self._outbox_path.exists():

@@ -11,8 +11,24 @@ from layerfair.client.update_builder import Arrays
 from layerfair.errors import InvalidUpdateError
 from layerfair.tensors import Weights, check_delta_layout
 from layerfair.tensors.deltas import check_delta_values, convert_to_array
+from layerfair.tensors.grouping import STATISTIC_PATTERN, find_statistic_names
+from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES
 
 NoiseFunction = Callable[[Weights], Mapping[str, Any]]
+
+
+def list_withheld_buffers(base: Model, declared_names: Collection[str]) -> set[str]:
+    """Return the buffers that get neither a change nor noise: all but BatchNorm's statistics.
+
+    Noise would corrupt a constant for every member. The choice uses only names and dtypes, because
+    whether a buffer has changed depends on the rows.
+    """
+    weights = base.published_weights
+    names = {n for n, array in weights.items() if CODE_BY_DTYPE[array.dtype] not in FLOAT_CODES}
+    names.update(base.buffer_names & weights.keys(), declared_names, find_statistic_names(weights))
+    names -= {*filter(STATISTIC_PATTERN.search, weights), *base.frozen_names}
+    # A tied tensor would otherwise bring its noise.
+    return names.union(*(group for group in base.tied_groups if names.intersection(group)))
 
 
 def compute_noisy_changes(

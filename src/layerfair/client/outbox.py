@@ -3,7 +3,7 @@
 import json
 import logging
 import sys
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
@@ -22,6 +22,7 @@ from layerfair.client.file_checksums import (
 )
 from layerfair.client.state import translate_write_errors
 from layerfair.errors import ConfigurationError, InvalidUpdateError
+from layerfair.protocol.encodings import LOCAL_METADATA_KEY
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors.model_file import view_weights
 
@@ -38,6 +39,8 @@ class SavedUpdate:
     file: DeltaFile
     evaluation: Evaluation
     update_id: str
+    is_private: bool | None = None
+    """Whether it has the noise of Opacus or `add_noise`. None in the files of 0.5.0 and earlier."""
 
 
 def get_update_id(version: int, digest: str, attempt_number: int = 1) -> str:
@@ -52,6 +55,7 @@ def save_update(
     upload_dtype: UploadDtype,
     attempt_number: int = 1,
     local_names: Collection[str] = (),
+    is_private: bool = False,
 ) -> None:
     """Write the delta atomically, or raise InvalidUpdateError and write nothing."""
     metadata = {
@@ -60,6 +64,7 @@ def save_update(
         "digest": base.digest,
         "evaluation": json.dumps(asdict(validate_evaluation(evaluation))),
         "attempt_number": str(attempt_number),
+        "is_private": json.dumps(is_private),
         **CHECKSUM_PLACEHOLDER,
     }
     blocks = create_delta_file(base, trained, upload_dtype, metadata, local_names).iterate_blocks()
@@ -100,13 +105,36 @@ def load_update(path: Path, upload_dtype: UploadDtype) -> SavedUpdate:
             file.validate()
         base = Model(int(metadata["version"]), metadata["digest"], {})
         update_id = get_update_id(base.version, base.digest, int(metadata.get("attempt_number", 1)))
-        return SavedUpdate(base, file, Evaluation(**json.loads(metadata["evaluation"])), update_id)
+        evaluation = Evaluation(**json.loads(metadata["evaluation"]))
+        is_private = json.loads(metadata.get("is_private", "null"))
+        return SavedUpdate(base, file, evaluation, update_id, is_private)
     except ConfigurationError:
         raise
     except (OSError, ValueError, KeyError, TypeError, InvalidUpdateError) as error:
         raise (ConfigurationError if isinstance(error, OSError) else DamagedFileError)(
             f"cannot read the saved update {path}: {error}; delete the file to train again"
         ) from error
+
+
+def discard_disclosing_update(
+    path: Path, upload_dtype: UploadDtype, is_private: bool, is_local: Callable[[str], bool]
+) -> None:
+    """Delete an earlier run's update if it discloses what this run's options protect."""
+    if not path.exists():
+        return
+    update = load_update(path, upload_dtype)
+    header = update.file.header
+    sent_names = header.locations.keys() - json.loads(header.metadata.get(LOCAL_METADATA_KEY, "[]"))
+    if is_private and not update.is_private:
+        reason = "it is not known to have the noise of Opacus or add_noise"
+    # The earliest releases did not name their local tensors.
+    elif update.is_private is not None and (names := sorted(filter(is_local, sent_names))):
+        reason = f"it has the change of {names[0]!r}, which is now a local tensor"
+    else:
+        return
+    logger.warning("discarding the unsent update of version %d: %s", update.base.version, reason)
+    with translate_write_errors(path):
+        delete_file(path)
 
 
 def discard_damaged_update(path: Path, upload_dtype: UploadDtype) -> None:

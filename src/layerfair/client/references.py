@@ -1,17 +1,23 @@
 """When the member loop sends its reference. See docs/stand-ins.md."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 from layerfair.client.api import Client
+from layerfair.client.comparison import log_failure
 from layerfair.client.errors import ApiError
 from layerfair.client.local_model import LocalModel
-from layerfair.client.releases import Release
-from layerfair.client.state import StateFile
-from layerfair.errors import InvalidModelError, LayerfairError
+from layerfair.client.state import PRIVACY_FILE_NAME, StateFile
+from layerfair.errors import ConfigurationError, InvalidModelError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
-from layerfair.tensors.reference_file import OutputKind, Reference, build_reference
+from layerfair.tensors.reference_file import (
+    MIN_SOURCE_ROW_COUNT,
+    OutputKind,
+    Reference,
+    build_reference,
+)
 
 logger = logging.getLogger("layerfair.client")
 
@@ -24,60 +30,65 @@ _REFRESH_VERSION_COUNT = 144
 
 @dataclass
 class ReferenceSender:
-    """Sends at most one reference per release. `is_allowed` can change during a training."""
+    """Sends one after the first training, and then at most one per release.
+
+    `is_allowed` can change during a training.
+    """
 
     client: Client
     local_model: LocalModel
     is_allowed: Callable[[], bool]
     _has_warned: bool = False
+    _next_check_version: int = 0
 
     @property
     def _state_file(self) -> StateFile:
         return StateFile(self.client.transport.state_directory, _STATE_FILE_NAME)
 
-    def send_if_due(self, release: Release, evaluation: Evaluation, version: int) -> None:
-        """`evaluation` is that of `release`, and `version` the latest that the loop has loaded."""
-        if evaluation.loss is None or not self.is_allowed():
+    def send_if_due(self, evaluation: Evaluation, version: int) -> None:
+        """Call this after the training of `version`, whose evaluation is `evaluation`."""
+        if not self.is_allowed() or version < self._next_check_version:
             return
-        if not self._is_due(release, version):
-            return
-        if (reference := self._build_reference(evaluation)) is None:
-            return
-        with self._state_file.edit() as state:  # An upload without a response may have been stored.
-            state["may_be_stored"] = True
-        try:
-            self.client.upload_reference(reference)
-        except ApiError as error:
-            if error.code != "not_found":  # The servers precede release 0.5.
-                raise
-        with self._state_file.edit() as state:
-            state.update(release=release.number, version=version)
+        with log_failure(self.client, "this member's reference is not sent yet"):
+            release_number = 0
+            if "version" in (sent := self._state_file.read()):
+                status = self.client.get_status()
+                if release := (status.get("releases") or {}).get("current"):
+                    release_number = release["number"]
+                is_same_release = release_number == sent.get("release")
+                interval = _REFRESH_VERSION_COUNT if is_same_release else _MIN_VERSION_COUNT
+                is_replaced = sent["version"] < (status.get("replacement_version") or 0) <= version
+                if not is_replaced and version < sent["version"] + interval:
+                    self._next_check_version = version + _MIN_VERSION_COUNT
+                    return
+            if (reference := self._build_reference(evaluation)) is None:
+                return
+            with _suppress_missing_route():
+                self.client.upload_reference(reference)
+            with self._state_file.edit() as state:
+                state.update(release=release_number, version=version)
+            self._next_check_version = version + _MIN_VERSION_COUNT
 
     def withdraw_if_disallowed(self) -> None:
-        """Delete the reference of an earlier run, which had no opt-out or no privacy budget."""
-        if self._state_file.path.exists() and not self.is_allowed():
-            try:
-                self.client.delete_reference()
-            except ApiError as error:
-                if error.code != "not_found":
-                    raise
-            self._state_file.path.unlink()
-
-    def _is_due(self, release: Release, version: int) -> bool:
-        if "release" not in (sent := self._state_file.read()):
-            return True
-        if release.number == sent["release"]:
-            return bool(version - sent["version"] >= _REFRESH_VERSION_COUNT)
-        return bool(version - sent["version"] >= _MIN_VERSION_COUNT)
+        """Delete any stored reference. Another program or a restore may have put one there."""
+        if not self.is_allowed():
+            with log_failure(self.client, "this member's reference is not deleted yet"):
+                self._state_file.path.unlink(missing_ok=True)
+                with _suppress_missing_route():
+                    self.client.delete_reference()
 
     def _build_reference(self, evaluation: Evaluation) -> Reference | None:
         try:
+            if (path := self._state_file.path.with_name(PRIVACY_FILE_NAME)).exists():
+                raise ConfigurationError(f"{path} shows that its rows have a privacy budget")
             if (rows := self.local_model.take_training_rows()) is None:
                 return None
             output_kind: OutputKind = "values" if evaluation.accuracy is None else "logits"
             if (reference := build_reference(rows, output_kind)) is None:
-                row_count = len(next(iter(rows.values())))
-                raise InvalidModelError(f"no reference can represent its {row_count} distinct rows")
+                raise InvalidModelError(
+                    f"its training rows are too wide, or fewer than {MIN_SOURCE_ROW_COUNT} of "
+                    "them are distinct"
+                )
             return reference
         except (LayerfairError, ValueError, TypeError) as error:
             if not self._has_warned:
@@ -88,3 +99,12 @@ class ReferenceSender:
                 )
             self._has_warned = True
             return None
+
+
+@contextmanager
+def _suppress_missing_route() -> Iterator[None]:
+    try:
+        yield
+    except ApiError as error:
+        if error.code != "not_found":  # The servers precede release 0.5.
+            raise

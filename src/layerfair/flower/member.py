@@ -1,8 +1,9 @@
 """Run an unchanged Flower client as a member."""
 
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass, field
+from functools import partial
 from os import PathLike
 from typing import TYPE_CHECKING, Any, Unpack
 
@@ -74,7 +75,10 @@ def run_member(
         return create_evaluation(result, accuracy_key)
 
     model = _FlowerModel(
-        lambda names: tensor_names or _infer_tensor_names(client, trainer, names), evaluate, client
+        lambda names: tensor_names or _infer_tensor_names(client, trainer, names),
+        evaluate,
+        client,
+        OptimizerTracker(partial(_iterate_parameters, client)),
     )
     if training_rows is not None:
         model.rows = name_rows(training_rows)
@@ -95,6 +99,16 @@ def _find_modules(client: object) -> dict[str, Any]:
     }
 
 
+def _iterate_parameters(client: object) -> Iterator[Any]:
+    for module in _find_modules(client).values():
+        yield from module.parameters()
+
+
+def _list_buffer_names(client: object) -> set[str]:
+    modules = _find_modules(client).values()
+    return {name for item in modules for name, _ in item.named_buffers(remove_duplicate=False)}
+
+
 def _create_sampler(client: object) -> "InputSampler | None":
     """Return None unless exactly one module of the client has parameters, unlike a loss."""
     modules = [
@@ -111,9 +125,7 @@ def _list_possible_parameters(client: object, weights: Weights) -> set[str]:
     """Return the names of the tensors that are not known to be buffers."""
     names = {name for name, array in weights.items() if array.dtype.kind == "f"}
     names -= {name for name in names if name.endswith(("running_mean", "running_var"))}
-    for module in _find_modules(client).values():
-        names -= {name for name, _ in module.named_buffers(remove_duplicate=False)}
-    return names
+    return names - _list_buffer_names(client)
 
 
 def _infer_tensor_names(
@@ -144,12 +156,12 @@ class _FlowerModel(LocalModel):
     sort_names: Callable[[Collection[str]], Sequence[str]]
     evaluate: Callable[[Weights, int], Evaluation]
     client: object
+    tracker: OptimizerTracker
     version: int = field(init=False)
     published: Weights = field(init=False)
     model: Model = field(init=False)
     result: tuple[Weights, Callable[[], Weights] | None] = field(init=False)
     builder: UpdateBuilder = field(default_factory=UpdateBuilder)
-    tracker: OptimizerTracker = field(default_factory=OptimizerTracker)
     rows: Inputs | None = None
     sampler: "InputSampler | None" = None
 
@@ -187,11 +199,21 @@ class _FlowerModel(LocalModel):
             else:
                 self.result = call_fit(), None
 
-    def take_training_rows(self) -> Inputs | None:
-        return self.sampler.take_rows() if self.sampler else self.rows
+    def list_buffer_names(self) -> list[str]:
+        return sorted(_list_buffer_names(self.client) & self.published.keys())
+
+    def take_training_rows(self) -> Inputs:
+        if self.sampler:
+            return self.sampler.take_rows()
+        if self.rows is None:
+            raise InvalidModelError(
+                "the Flower client does not have exactly one PyTorch module with parameters as an "
+                "attribute; pass training_rows"
+            )
+        return self.rows
 
     def has_privacy_budget(self) -> bool:
-        return self.tracker.has_privacy_budget
+        return self.tracker.has_privacy_budget()
 
     def discard_training(self) -> None:
         if self.tracker.optimizers:

@@ -2,14 +2,17 @@
 
 import sys
 import threading
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
-from typing import Any
+from typing import TYPE_CHECKING, Any
 from weakref import WeakSet
 
 from layerfair.client.update_builder import NoGradientError
 from layerfair.tensors import Weights
+
+if TYPE_CHECKING:
+    from layerfair.torch.opacus_detection import OpacusDetector
 
 
 def record_fit(
@@ -32,26 +35,38 @@ def record_fit(
 class OptimizerTracker:
     """The PyTorch optimizers that a client has stepped, and still holds."""
 
-    def __init__(self) -> None:
+    def __init__(self, list_parameters: Callable[[], Iterable[Any]]) -> None:
         self.optimizers: WeakSet[Any] = WeakSet()
-        self.has_privacy_budget = False
+        self._list_parameters = list_parameters
+        self._opacus: OpacusDetector | None = None
+        self._has_unobserved_opacus = False
+
+    def _get_detector(self) -> "OpacusDetector | None":
+        if self._opacus is None and sys.modules.get("torch") is not None:
+            from layerfair.torch.opacus_detection import OpacusDetector
+
+            self._opacus = OpacusDetector(self._list_parameters)
+        return self._opacus
+
+    def has_privacy_budget(self) -> bool:
+        detector = self._get_detector()
+        return self._has_unobserved_opacus or bool(detector and detector.is_detected())
 
     @contextmanager
     def track_steps(self) -> Iterator[None]:
-        if sys.modules.get("torch") is None:
+        if (detector := self._get_detector()) is None:
             yield
+            # A `fit` that first imports PyTorch has taken its steps without any hook.
+            self._has_unobserved_opacus = "opacus" in sys.modules
             return
-        from layerfair.torch.recorder import has_private_parameter
         from layerfair.torch.step_hooks import watch_optimizers
 
         def add_optimizer(optimizer: Any) -> None:
-            if threading.get_ident() == thread_id and optimizer not in self.optimizers:
+            if threading.get_ident() == thread_id:
                 self.optimizers.add(optimizer)
-                parameters = (p for group in optimizer.param_groups for p in group["params"])
-                self.has_privacy_budget |= has_private_parameter(parameters)
 
         thread_id = threading.get_ident()
-        with watch_optimizers(add_optimizer):
+        with detector.watch_training(), watch_optimizers(add_optimizer):
             yield
 
     def reset_optimizers(self) -> None:

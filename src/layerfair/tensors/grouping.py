@@ -23,7 +23,7 @@ from layerfair.tensors.schema import (
 )
 
 FROZEN_LAYER = "(frozen tensors)"
-_STATISTIC_PATTERN = re.compile(r"(running|moving)_(mean|var|variance)(:\d+)?$")
+STATISTIC_PATTERN = re.compile(r"(running|moving)_(mean|var|variance)(:\d+)?$")
 _VARIANCE_PATTERN = re.compile(r"(^|[._/])(var|variance)(:\d+)?$")
 
 
@@ -52,7 +52,7 @@ def build_schema(
     layer_by_tensor = {name: _get_module_name(name) for name in names}
     for layer_name, patterns in (layers or {}).items():
         layer_by_tensor |= dict.fromkeys(match_names(names, patterns), layer_name)
-    statistic_names = _find_statistic_names(weights)
+    statistic_names = find_statistic_names(weights)
     buffer_names = match_names(names, buffers) | statistic_names
     frozen_names = _find_frozen_names(weights, frozen, buffer_names, tied_names or ())
     for name in names:
@@ -171,9 +171,9 @@ def _check_weights(weights: Mapping[str, NDArray[Any]]) -> None:
         raise InvalidModelError("the model has no parameters")
 
 
-def _find_statistic_names(weights: Mapping[str, NDArray[Any]]) -> set[str]:
+def find_statistic_names(weights: Mapping[str, NDArray[Any]]) -> set[str]:
     """Return the names of BatchNorm statistics, including vectors named only `mean` and `var`."""
-    names = set(filter(_STATISTIC_PATTERN.search, weights))
+    names = set(filter(STATISTIC_PATTERN.search, weights))
     for name, array in weights.items():
         match = re.fullmatch(r"(.*[./]_?)(var|variance)", name)
         if match and f"{match[1]}mean" in weights and array.ndim == 1 and (array >= 0).all():
@@ -198,7 +198,7 @@ def _find_frozen_names(
             if name in buffer_names
             else ((array == 0) | (array == -np.inf)).all()
         )
-        if _STATISTIC_PATTERN.search(name) or not is_constant:
+        if STATISTIC_PATTERN.search(name) or not is_constant:
             value = np.asarray(array)[~np.isfinite(array)].flat[0]
             raise InvalidModelError(
                 f"tensor {name!r} holds the non-finite value {value}, which is valid only in a "

@@ -9,6 +9,8 @@ QUANTILE_COUNT = 16
 MIN_BIN_SIZE = 4
 # A whole number below this is taken for a category or a code for missing values.
 _MAX_CODE_MAGNITUDE = 1000
+# So is one below this, such as a merchant category, in a column that consists of such codes.
+_MAX_LONG_CODE_MAGNITUDE = 10_000
 # Any other value stays exact only if this share of the rows has it, as a customer has many.
 _MIN_COMMON_SHARE = 0.25
 
@@ -28,11 +30,30 @@ def compute_quantiles(array: NDArray[Any]) -> NDArray[Any]:
     counts = np.array([(columns == median).sum(axis=0) for median in medians])
     is_code = (medians == np.trunc(medians)) & (np.abs(medians) < _MAX_CODE_MAGNITUDE)
     is_exact = counts >= np.where(is_code, MIN_BIN_SIZE, _MIN_COMMON_SHARE * len(array))
-    means = _coarsen_means(np.array([_compute_finite_mean(columns[indexes]) for indexes in bins]))
+    is_exact |= _find_long_codes(columns, medians, counts)
+    means = np.array([_compute_finite_mean(columns[indexes]) for indexes in bins])
+    means = _coarsen_means(np.ma.masked_where(~np.isfinite(medians), means))
     # A large integer may have no exact float64.
     exact = np.take_along_axis(array.reshape(len(array), -1), order[middle_indexes], axis=0)
     quantiles = np.where(is_exact | ~np.isfinite(medians), exact, means.astype(array.dtype))
     return quantiles.reshape(QUANTILE_COUNT, *array.shape[1:])
+
+
+def _find_long_codes(
+    columns: NDArray[np.float64], medians: NDArray[np.float64], counts: NDArray[np.int64]
+) -> NDArray[np.bool_]:
+    """Return which of the sorted `medians`, each in `counts` rows, are codes of four digits.
+
+    Unlike an amount or one large customer's count, several such values each fill a bin, and
+    together they are common.
+    """
+    values = np.where(np.isfinite(columns), columns, 0)
+    is_whole = (values == np.trunc(values)) & (np.abs(values) < _MAX_LONG_CODE_MAGNITUDE)
+    is_long_column = is_whole.all(axis=0) & (np.mean(values >= _MAX_CODE_MAGNITUDE, axis=0) > 0.5)
+    is_frequent = (counts * QUANTILE_COUNT >= len(columns)) & (medians >= _MAX_CODE_MAGNITUDE)
+    is_first = np.vstack([np.ones_like(is_frequent[:1]), medians[1:] != medians[:-1]])
+    is_common = counts.sum(axis=0, where=is_frequent & is_first) >= _MIN_COMMON_SHARE * len(columns)
+    return np.asarray(is_frequent & is_long_column & is_common)
 
 
 def _compute_finite_mean(rows: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -40,16 +61,20 @@ def _compute_finite_mean(rows: NDArray[np.float64]) -> NDArray[np.float64]:
     return np.asarray(rows.sum(axis=0, where=is_finite) / np.maximum(is_finite.sum(axis=0), 1))
 
 
-def _coarsen_means(means: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Round to a power of two near the usual gap between a column's quantiles.
+def _coarsen_means(means: Any) -> NDArray[np.float64]:
+    """Round the masked array to a power of two near the usual gap between a column's quantiles.
 
-    The step is at most the value, which keeps its sign. The largest ones are truncated, which
-    keeps an index within its range.
+    In a tail, where one customer may fill a bin, the step grows with the distance from the center.
+    It is at most the value, which keeps its sign. The largest ones are truncated, which keeps an
+    index within its range.
     """
-    gaps = np.ma.masked_equal(np.abs(np.diff(means, axis=0)), 0)
+    gaps = np.abs(np.diff(means, axis=0))
+    # The means of equal values differ by rounding errors.
+    gaps[(gaps <= 1e-12 * np.abs(means[1:])).filled(True)] = np.ma.masked
     usual_gaps = np.ma.median(gaps, axis=0).filled(np.inf)  # type: ignore[no-untyped-call]
-    steps = np.minimum(usual_gaps, np.abs(means))
+    distances = np.abs(means - np.ma.median(means, axis=0)).filled(0)  # type: ignore[no-untyped-call]
+    largest, means = means.max(axis=0).filled(0), means.filled(0)
+    steps = np.minimum(np.maximum(usual_gaps, distances / 8), np.abs(means))
     steps = np.ldexp(0.5, np.frexp(steps)[1])
     rounded = np.round(means / steps) * steps
-    is_above = rounded > means.max(axis=0)
-    return np.asarray(np.where(is_above, np.trunc(means / steps) * steps, rounded))
+    return np.asarray(np.where(rounded > largest, np.trunc(means / steps) * steps, rounded))

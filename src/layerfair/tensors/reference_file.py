@@ -3,6 +3,7 @@
 It holds no real row and no label. Measurements: journal/long-absence-designs.md.
 """
 
+import heapq
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from typing import Any, Literal, cast, get_args
 
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
 from layerfair.errors import InvalidUpdateError
 from layerfair.tensors.header import SafetensorsError, encode_header, get_header_size, parse_header
@@ -89,21 +91,41 @@ class Reference:
 def name_rows(rows: NDArray[Any] | Sequence[NDArray[Any]]) -> Inputs:
     """Name an array, or one for each of a model's inputs, as its positional arguments."""
     arrays = rows if isinstance(rows, tuple | list) else [rows]
+    if len(arrays) >= MIN_SOURCE_ROW_COUNT or not all(getattr(a, "shape", ()) for a in arrays):
+        # The quantiles of each item of a list of rows would disclose that row.
+        raise TypeError(
+            "rows must be an array with one row per example, or a tuple with such an array for "
+            f"each of the model's inputs, received {type(rows).__name__} of {len(arrays)} items; "
+            "convert a list of rows with numpy.array"
+        )
     return {str(index): np.asarray(array) for index, array in enumerate(arrays)}
 
 
-def build_reference(rows: Mapping[str, NDArray[Any]], output_kind: OutputKind) -> Reference | None:
-    """Summarize a random sample of a member's training `rows`.
+def index_distinct_rows(rows: Mapping[str, NDArray[Any]]) -> dict[int, int]:
+    """Return the index of each distinct row, by the hash of its bytes."""
+    arrays = list(rows.values())
+    return {
+        xxh3_64_intdigest(b"".join([array[index : index + 1].tobytes() for array in arrays])): index
+        for index in range(len(arrays[0]))
+    }
 
-    Return None if they are too few, or if the file would exceed `MAX_REFERENCE_BYTES`.
+
+def build_reference(rows: Mapping[str, NDArray[Any]], output_kind: OutputKind) -> Reference | None:
+    """Summarize the distinct `rows` with the lowest hashes, which are a random sample.
+
+    A repeated row counts once, so that its values never pass for common ones. Return None if
+    the distinct rows are too few, or if the file would exceed `MAX_REFERENCE_BYTES`.
     """
     row_counts = {name: len(array) for name, array in rows.items()}
     if len(set(row_counts.values())) != 1:
         raise ValueError(f"rows must have inputs with equal row counts, received {row_counts}")
     size = _MAX_HEADER_BYTES + QUANTILE_COUNT * sum(array[:1].nbytes for array in rows.values())
-    if min(row_counts.values()) < MIN_SOURCE_ROW_COUNT or size > MAX_REFERENCE_BYTES:
+    if size > MAX_REFERENCE_BYTES:
         return None
-    return Reference({name: compute_quantiles(array) for name, array in rows.items()}, output_kind)
+    if len(index_by_hash := index_distinct_rows(rows)) < MIN_SOURCE_ROW_COUNT:
+        return None
+    indexes = [index_by_hash[key] for key in heapq.nsmallest(MAX_SOURCE_ROW_COUNT, index_by_hash)]
+    return Reference({n: compute_quantiles(a[indexes]) for n, a in rows.items()}, output_kind)
 
 
 def encode_reference(reference: Reference) -> bytes:

@@ -38,17 +38,14 @@ from layerfair.torch.modes import (
     use_evaluation_mode,
     use_training_mode,
 )
+from layerfair.torch.opacus_detection import OpacusDetector
 from layerfair.torch.optimizer_reset import reset_optimizers
-from layerfair.torch.recorder import (
-    OVERWRITE_TEMPLATE,
-    GradientRecorder,
-    has_any_parameter,
-    has_private_parameter,
-)
+from layerfair.torch.recorder import OVERWRITE_TEMPLATE, GradientRecorder, has_any_parameter
 from layerfair.torch.state_dict import (
     convert_to_array,
     find_parameters,
     find_tied_names,
+    get_buffer_names,
     get_tensors,
     has_values,
     load_arrays,
@@ -273,7 +270,8 @@ class TorchModel:
         self._builder = UpdateBuilder()
         self._recorder: GradientRecorder | None = None
         self.sampler: InputSampler | None = None
-        self._is_cancelled = self._has_private_step = False
+        self._opacus = OpacusDetector(state.module.parameters)
+        self._is_cancelled = False
         self.is_sender = self.starts_from_published = True
         self.on_unsaved_tensors: Callable[[set[str]], None] = lambda names: None
 
@@ -356,6 +354,13 @@ class TorchModel:
         unshared_names = self.state.find_unshared_names(self._published_weights)
         return [name for name in self._published_weights if normalize_name(name) in unshared_names]
 
+    def is_local(self, published_name: str) -> bool:
+        return normalize_name(published_name) in self.state.local_names
+
+    def list_buffer_names(self) -> list[str]:
+        buffer_names = get_buffer_names(self.state.module)
+        return [name for name in self._published_weights if normalize_name(name) in buffer_names]
+
     def select_loadable_weights(self, local_weights: Arrays) -> Arrays:
         return self.state.select_loadable_weights(local_weights)
 
@@ -375,7 +380,7 @@ class TorchModel:
         return self.sampler.take_rows() if self.sampler else None
 
     def has_privacy_budget(self) -> bool:
-        return self._has_private_step or has_private_parameter(self.state.module.parameters())
+        return self._opacus.is_detected()
 
     def cancel_training(self) -> None:
         """Revert a training that a `break` or an exception ended. `get_weights` then raises."""
@@ -411,8 +416,6 @@ class TorchModel:
             nonlocal is_base_checked
             if not has_any_parameter(optimizer, parameter_ids):
                 return
-            if optimizer not in self._optimizers:  # The body may remove Opacus before it ends.
-                self._has_private_step = self.has_privacy_budget()
             self._optimizers.add(optimizer)
             for name, parameter in () if is_base_checked else shared.items():
                 base = self._published_weights[name]
@@ -421,6 +424,7 @@ class TorchModel:
             is_base_checked = True
 
         with (
+            self._opacus.watch_training(),
             watch_optimizers(track_optimizer),
             self.sampler.sample_calls()
             if self.sampler and not self.has_privacy_budget()

@@ -289,11 +289,6 @@ def has_any_parameter(optimizer: Optimizer, parameter_ids: set[int]) -> bool:
     return any(not parameter_ids.isdisjoint(map(id, g["params"])) for g in optimizer.param_groups)
 
 
-def has_private_parameter(parameters: Iterable[torch.Tensor]) -> bool:
-    """Return whether an optimizer of Opacus trains one of `parameters`."""
-    return any(hasattr(parameter, "summed_grad") for parameter in parameters)
-
-
 def _is_dense_float(parameter: torch.Tensor) -> bool:
     return (
         type(parameter.data) is torch.Tensor

@@ -1,0 +1,91 @@
+"""No reference, from any of its sources, holds a held-out value or one customer's value."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+from support.stand_ins import nn, torch
+
+from layerfair import Client, Evaluation
+from layerfair.client.references import ReferenceSender
+from layerfair.torch.input_sampler import InputSampler
+
+HELD_OUT_CODE = 77
+
+
+def draw_rows(generator):
+    """Return oversampled transactions. Each of the first five columns describes the customer."""
+    row_count = int(generator.integers(200, 3000))
+    customers = generator.integers(generator.integers(30, 300), size=row_count)
+    customers[generator.random(row_count) < generator.uniform(0.02, 0.18)] = 0
+    counts = generator.poisson(8, 300).astype(float)
+    counts[0] = 2 * generator.integers(500, 20_000) + 1
+    attributes = [
+        generator.lognormal(10, generator.uniform(0.2, 2), 300),
+        2 * generator.integers(5_000, 500_000, 300) + 1,
+        2 * generator.integers(500, 2_000, 300) + 1,
+        counts,
+        (counts - counts.mean()) / counts.std(),
+    ]
+    columns = [attribute[customers] for attribute in attributes]
+    columns += [generator.lognormal(3, 1, row_count), generator.integers(5, size=row_count)]
+    rows = np.column_stack(columns).astype(generator.choice([np.float32, np.float64]))
+    rows = np.vstack([rows, rows[:1].repeat(generator.integers(row_count), axis=0)])
+    return rows, np.concatenate([customers, customers[:1].repeat(len(rows) - row_count)])
+
+
+def send_with_loop(tmp_path, local_model):
+    client = mock.Mock(**{"transport.state_directory": tmp_path})
+    ReferenceSender(client, local_model, lambda: True).send_if_due(Evaluation(0.5, 0.5, 10), 0)
+    return client.upload_reference.call_args.args[0]
+
+
+def send_sampled_rows(tmp_path, rows, generator):
+    """The training also passes held-out rows through the module, in each usual way."""
+    training = torch.from_numpy(rows)
+    held_out = training[:300].clone().index_fill(1, torch.tensor(6), HELD_OUT_CODE)
+    model = nn.Linear(7, 1, dtype=training.dtype)
+    optimizer, sampler = torch.optim.SGD(model.parameters(), lr=0), InputSampler(model)
+    is_training = bool(generator.integers(2))
+    with sampler.sample_calls():
+        for batch in training.split(500):
+            model.train(bool(generator.integers(2)))(held_out).sum().item()
+            model.eval()(held_out.clone().requires_grad_()).sum().backward()
+            optimizer.zero_grad()
+            model.train(is_training)(torch.cat([batch, held_out]))[: len(batch)].sum().backward()
+            optimizer.step()
+        model.eval()(held_out).sum().backward()
+    return send_with_loop(tmp_path, mock.Mock(take_training_rows=sampler.take_rows))
+
+
+def send_flower_rows(tmp_path, rows, generator):
+    flower, references = pytest.importorskip("layerfair.flower.member"), []
+
+    def iterate_versions(kit_directory, local_model, **options):
+        references.append(send_with_loop(tmp_path, local_model))
+        return ()
+
+    with mock.patch.object(flower, "iterate_versions", iterate_versions):
+        flower.run_member(tmp_path, flower.NumPyClient(), training_rows=rows)
+    return references[0]
+
+
+def send_client_rows(tmp_path, rows, generator):
+    client = mock.Mock()
+    assert Client.submit_reference(client, rows)
+    return client.upload_reference.call_args.args[0]
+
+
+@pytest.mark.parametrize("send_rows", [send_sampled_rows, send_flower_rows, send_client_rows])
+def test_reference_holds_no_held_out_value_and_no_value_of_one_customer(tmp_path, send_rows):
+    for seed in range(40):
+        rows, customers = draw_rows(generator := np.random.default_rng(seed))
+        reference = send_rows(tmp_path / str(seed), rows, generator)
+        columns = reference.quantiles["0"].T
+        assert set(columns[6]) == set(range(5)), seed
+        for index, column in enumerate(columns):
+            for value in column:
+                owners = set(customers[rows[:, index] == value])
+                # The documented exception: a small whole number may be a category.
+                is_code = value == int(value) and abs(value) < 1000
+                assert len(owners) != 1 or is_code, (seed, index, value)
