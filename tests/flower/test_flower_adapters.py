@@ -361,7 +361,20 @@ def test_default_accuracy_keys_match_in_any_case():
     assert (evaluation.accuracy, evaluation.metrics) == (0.9, {"F1": 0.8})
 
 
-@pytest.mark.parametrize("name", ["AUC", "roc_auc", "val_auc", "eval_roc_auc", "AUROC"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "AUC",
+        "roc_auc",
+        "val_auc",
+        "eval_roc_auc",
+        "AUROC",
+        "ROC-AUC",
+        "auc_roc",
+        "test/rocAucScore",
+        "auc_1",
+    ],
+)
 def test_common_names_of_the_auc_give_the_primary_metric(name):
     others = {f"score-{index}": 0.5 for index in range(14)}
     result = (0.5, 10, {"accuracy": 0.99, name: 0.6, **others})
@@ -370,6 +383,20 @@ def test_common_names_of_the_auc_give_the_primary_metric(name):
         name: 0.6,
         **others,
     }
+
+
+def test_a_score_may_be_the_integer_0_or_1():
+    metrics = {"roc auc": 1, "recall": np.int64(0), "client_id": 7, "is_fast": True}
+    evaluation = adapter.metrics.create_evaluation((0.5, 10, metrics), None)
+    assert (evaluation.metrics.pop("auc"), evaluation.metrics.pop("recall")) == (1, 0)
+    assert evaluation.metrics.keys() <= {"roc auc"}
+
+
+def test_other_primary_metrics_are_recognized_and_an_unknown_auc_is_logged(caplog):
+    metrics = {"val_Average-Precision": 0.25, "train_auc": 0.9}
+    evaluation = adapter.metrics.create_evaluation((0.5, 10, metrics), None)
+    assert evaluation.metrics == {"average_precision": 0.25, **metrics}
+    assert "'train_auc' is not reported as this member's AUC" in caplog.text
 
 
 def test_the_auc_is_kept_after_16_other_scores():

@@ -293,3 +293,33 @@ def test_one_hot_labels_are_never_scored_as_rows():
             adapter.evaluate_classifier(model, [(FEATURES, ONE_HOT)])
         batches = [(FEATURES, ONE_HOT), (FEATURES, 0 * ONE_HOT)]
         assert adapter.evaluate_classifier(model, batches).sample_count == 4 * 256
+
+
+def test_float64_probabilities_near_1_do_not_tie():
+    model = nn.Sequential(nn.Linear(1, 1), nn.Sigmoid()).double()
+    nn.init.ones_(model[0].weight)
+    logits, labels = torch.linspace(18, 22, 100).double()[:, None], torch.arange(100) >= 50
+    assert adapter.evaluate_classifier(model, [(logits, labels)]).metrics["auc"] == 1
+
+
+def test_confident_rows_of_several_classes_do_not_tie():
+    """Each class is the best of 20 rows, and right for the 10 with the largest margins."""
+    best, margins = torch.arange(60) // 20, 50.0 + torch.arange(60) % 20
+    logits = nn.functional.one_hot(best) * margins[:, None]
+    labels = torch.where(margins >= 60, best, (best + 1) % 3)
+    options = {"predict": lambda _, batch: batch, "alert_rate": 0.16}
+    evaluation = adapter.evaluate_classifier(nn.Linear(1, 1), [(logits, labels)], **options)
+    assert evaluation.metrics["recall_at_0.16"] == 0.5
+
+
+def test_a_later_item_that_could_be_the_labels_is_refused():
+    def evaluate_items(*items):
+        batches = zip(*(item.split(2) for item in (FEATURES, *items)), strict=True)
+        return adapter.evaluate_classifier(model, list(batches))
+
+    model, flags, labels = nn.Linear(8, 2), FEATURES[:, 0] > 0, (FEATURES[:, 1] > 2).long()
+    for later_labels in (labels, 0 * labels):
+        with pytest.raises(ValueError, match="either could be the labels"):
+            evaluate_items(flags, later_labels)
+    for item in (torch.arange(256), torch.ones(256), FEATURES[:, 0], FEATURES, labels):
+        assert evaluate_items(labels, item) == evaluate_items(labels)

@@ -140,3 +140,19 @@ def test_documented_trainer_uploads_gradients(tmp_path, monkeypatch, example_ind
         exec(code, namespace | {"kit": cluster.member_kits["a"]})
     assert [upload.direction for upload in uploads] == ["gradient"] * 2
     assert all(any(array.any() for array in upload.values()) for upload in uploads)
+
+
+def test_documented_trainer_accepts_the_version_of_an_old_restored_deployment(
+    tmp_path, monkeypatch
+):
+    transformers = pytest.importorskip("transformers")
+    page = Path(__file__).parents[2] / "docs" / "trainers.md"
+    code = re.findall(r"```python\n(.*?)```", page.read_text(), re.DOTALL)[1]
+    model = create_text_task(tmp_path)[0]
+    rows = [{"input_ids": row, "labels": row[0] % 2} for row in torch.randint(20, (8, 6))]
+    namespace = {"kit": "", "model": model, "round_count": 1, "training_set": rows}
+    original = [parameter.clone() for parameter in model.parameters()]
+    monkeypatch.setattr("layerfair.torch.iterate_rounds", lambda *_, **__: [4_380_480_100])
+    monkeypatch.chdir(tmp_path)
+    exec(code, namespace | {"collator": transformers.default_data_collator})
+    assert not all(map(torch.equal, original, model.parameters()))

@@ -370,7 +370,9 @@ def check_substitution_is_refused(kit_directory):
         adapter.load_latest_model(kit_directory, create_model(), **LOCAL)
 
 
-@pytest.mark.parametrize(("cause", "substitute"), [("expired", 0.625), ("damaged", 0.375)])
+@pytest.mark.parametrize(
+    ("cause", "substitute"), [("expired", 0.625), ("damaged", 0.375), ("deleted", 0.375)]
+)
 def test_a_rollback_substitutes_missing_tensors_only_on_request(
     tmp_path, monkeypatch, cause, substitute
 ):
@@ -383,6 +385,8 @@ def test_a_rollback_substitutes_missing_tensors_only_on_request(
         train_rounds(kit_directory, [0.375, 0.5, 0.625, 0.75, 0.875, 0.9375])
         if cause == "damaged":
             next(kit_directory.rglob("evaluated-2-*")).write_bytes(b"damaged")
+        elif cause == "deleted":
+            next(kit_directory.rglob("evaluated-2-*")).unlink()
         roll_back(cluster, client, 2)
         check_substitution_is_refused(kit_directory)
         assert train_rounds(kit_directory, [0.75], substitute_local_tensors=True) == [substitute]

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from os import PathLike
 
 from layerfair.client.api import Client, encode_evaluation_fields
@@ -13,6 +14,7 @@ from layerfair.client.errors import ApiError, EvaluationWindowClosedError
 from layerfair.client.local_model import LocalModel
 from layerfair.client.random_state import preserve_random_state
 from layerfair.client.releases import Release
+from layerfair.client.staged_tensors import LOCAL_FILE_NAME
 from layerfair.errors import LayerfairError
 from layerfair.protocol.attachments import select_digests
 from layerfair.protocol.evaluation import Evaluation
@@ -42,11 +44,16 @@ def compare_challenger(
         return _submit_comparison(client, state_directory, evaluate)
 
 
+def _fetch_releases(client: Client, champion_client: Client) -> tuple[Release, Release] | None:
+    challenger, champion = client.fetch_release(), champion_client.fetch_release()
+    return (challenger, champion) if challenger and champion else None
+
+
 def _submit_comparison(
     client: Client,
     state_directory: str | PathLike[str] | None,
     evaluate: ReleaseEvaluator,
-    check_releases: Callable[[Release, Release, Client], bool] = lambda *arguments: True,
+    fetch_releases: Callable[[Client, Client], tuple[Release, Release] | None] = _fetch_releases,
 ) -> bool:
     transport = client.transport
     if not (task := transport.request_json("GET", COMPARISON_PATH))["is_due"]:
@@ -57,9 +64,9 @@ def _submit_comparison(
         retry_timeout=transport.retry_timeout,
         state_directory=state_directory,
     ) as champion_client:
-        challenger, champion = client.fetch_release(), champion_client.fetch_release()
-        if not (challenger and champion and check_releases(challenger, champion, champion_client)):
+        if (releases := fetch_releases(client, champion_client)) is None:
             return False
+    challenger, champion = releases
 
     def evaluate_release(model_name: str, release: Release) -> dict[str, object]:
         with preserve_random_state(), request_metric(task["primary_metric"]):
@@ -79,6 +86,21 @@ def _list_shapes(release: Release) -> dict[str, tuple[int, ...]]:
     return {name: array.shape for name, array in release.published_weights.items()}
 
 
+def _get_release_number(client: Client) -> int | None:
+    return (client.get_status()["releases"]["current"] or {}).get("number")
+
+
+def _has_local_tensors(client: Client) -> bool:
+    """The member's loop for this model may have another state directory, or be a Flower client."""
+    if (client.transport.state_directory / LOCAL_FILE_NAME).exists():
+        return True
+    results = (
+        (client.get_release_report() or {}).get("own_result"),
+        (client.get_report() or {}).get("members", {}).get(client.member_id),
+    )
+    return any(result and result.get("uses_local_tensors") for result in results)
+
+
 @dataclass
 class LoopComparison:
     """A challenger's member loop compares by itself, if its model and rows fit both releases."""
@@ -87,15 +109,21 @@ class LoopComparison:
     local_model: LocalModel
     state_directory: str | PathLike[str] | None
     _is_possible: bool = field(default=True, init=False)
+    _refused_numbers: tuple[int, ...] = field(default=(), init=False)
+    _logged_reasons: set[str] = field(default_factory=set, init=False)
 
-    def compare_if_due(self) -> None:
-        """Log a failure instead of raising it, so that training continues."""
+    def compare_if_due(self, program: str | None, evaluation: Evaluation) -> None:
+        """`program` and `evaluation` are those of the loaded version.
+
+        Log a failure instead of raising it, so that training continues.
+        """
         transport = self.client.transport
         if transport.model_name == DEFAULT_MODEL or not self._is_possible:
             return
         retry_timeout, transport.retry_timeout = transport.retry_timeout, _LOOP_TIMEOUT_SECONDS
         try:
-            _submit_comparison(self.client, self.state_directory, self._evaluate, self._can_run)
+            fetch_releases = partial(self._fetch_runnable_releases, program, evaluation)
+            _submit_comparison(self.client, self.state_directory, self._evaluate, fetch_releases)
         except (LayerfairError, OSError) as error:
             if isinstance(error, ApiError) and error.code == "not_found":
                 self._is_possible = False  # The model is not a challenger.
@@ -104,20 +132,42 @@ class LoopComparison:
         finally:
             transport.retry_timeout = retry_timeout
 
-    def _can_run(self, challenger: Release, champion: Release, champion_client: Client) -> bool:
+    def _fetch_runnable_releases(
+        self, program: str | None, evaluation: Evaluation, client: Client, champion_client: Client
+    ) -> tuple[Release, Release] | None:
+        clients = client, champion_client
+        if self._refused_numbers and self._refused_numbers == tuple(
+            map(_get_release_number, clients)
+        ):
+            return None
+        if (releases := _fetch_releases(*clients)) is None:
+            return None
+        challenger, champion = releases
         if _list_shapes(challenger) != _list_shapes(champion):
             reason = "the models have other tensors"
-        elif self.local_model.list_local_names():
+        elif evaluation.uses_local_tensors or self.local_model.list_local_names():
             reason = "it has local tensors"
+        elif _has_local_tensors(champion_client):
+            reason = "this member has local tensors in the champion"
         elif names := self._list_changed_attachments(challenger, champion, champion_client):
             reason = f"the attachments differ in {', '.join(names)}"
+        # Equal tensors do not show that the operators between them are equal.
+        elif None in (programs := {program, challenger.program, champion.program}):
+            reason = (
+                "a model file has no program, which would show that the architectures are equal"
+            )
+        elif len(programs) > 1:
+            reason = "the programs in the model files differ"
         else:
-            return True
-        self._is_possible = False
-        logger.warning(
-            "this loop cannot evaluate the champion, because %s; call compare_challenger", reason
-        )
-        return False
+            return releases
+        self._refused_numbers = challenger.number, champion.number
+        if reason not in self._logged_reasons:
+            self._logged_reasons.add(reason)
+            logger.warning(
+                "this loop cannot evaluate the champion, because %s; call compare_challenger",
+                reason,
+            )
+        return None
 
     def _list_changed_attachments(
         self, challenger: Release, champion: Release, champion_client: Client

@@ -6,6 +6,7 @@ A winner's are kept after later releases, because an approval or a restore can s
 
 import logging
 import math
+import re
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
@@ -18,6 +19,7 @@ from layerfair.client.saved_weights import read_saved_weights, save_weights
 from layerfair.client.state import lock_state
 from layerfair.client.state_import import CANDIDATE_LOCK_NAME
 from layerfair.client.version_tensors import find_version_tensors
+from layerfair.errors import ConfigurationError
 from layerfair.tensors import Weights
 
 logger = logging.getLogger("layerfair.client")
@@ -26,6 +28,7 @@ _FORMAT_VERSION = "1"
 _RECENT_CANDIDATE_COUNT = 2
 # At the default settings, the count covers over a month of releases.
 _MAX_WINNER_COUNT, _MAX_WINNER_BYTES = 500, 1 << 30
+_PROMOTION_REASON = re.compile(r"an administrator promoted release (\d+) of model ([^\s,]+)")
 
 
 def save_candidate_tensors(
@@ -89,6 +92,17 @@ def find_release_tensors(
             directory,
         )
     return None
+
+
+def check_promoted_release(client: Client, release: Release, timeout: float | None) -> None:
+    """Raise if `release` was a challenger's, for which this model has no local tensors."""
+    report = client.get_release_report(release.number, timeout) or {}
+    if match := _PROMOTION_REASON.match(report.get("reason") or ""):
+        raise ConfigurationError(
+            f"release {release.number} was promoted from release {match[1]} of model {match[2]}, "
+            "and the local tensors of this model were trained for other weights. Load that release "
+            f"with model_name={match[2]!r}, or wait for this model's next release"
+        )
 
 
 def _is_source_of(path: Path, release_report: Mapping[str, Any]) -> bool:

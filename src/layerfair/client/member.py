@@ -258,6 +258,7 @@ class _MemberLoop:
                     )
                     version -= 1
                     continue
+            program = base.program
             del base
             receipt = self._send_saved_update()
             counter.add_update(receipt)
@@ -268,7 +269,7 @@ class _MemberLoop:
                     self.references.send_if_due(evaluation, version)
                 with self._explain_replacement(math.inf), request_metric(metric):
                     self._compare_candidate(version)
-                    self.challenge.compare_if_due()
+                    self.challenge.compare_if_due(program, evaluation)
             if once:
                 return
             if counter.is_exhausted() and not counter.has_pending_update(version):

@@ -40,6 +40,8 @@ class NumberedWeights:
     version: int
     """The newest version that the weights include."""
     published_weights: Mapping[str, NDArray[Any]] = field(repr=False)
+    program: str | None = field(default=None, repr=False, kw_only=True)
+    """As in `Model`, for a release."""
 
     @cached_property
     def weights(self) -> Weights:
@@ -85,7 +87,9 @@ class ReleaseDownloads:
         if received is None:
             return None
         number, model = received
-        return Release(number, model.digest, model.version, model.published_weights)
+        return Release(
+            number, model.digest, model.version, model.published_weights, program=model.program
+        )
 
     def receive_candidate(self, call: Call) -> Candidate | None:
         with call.open_response("GET", _NOTICE_TARGET) as connection:

@@ -21,7 +21,7 @@ from layerfair.client.local_model import LocalModel
 from layerfair.client.outbox import get_update_id
 from layerfair.client.saved_weights import read_saved_weights, save_weights
 from layerfair.client.staged_tensors import commit_staged_tensors
-from layerfair.client.state import lock_state
+from layerfair.client.state import StateFile, lock_state
 from layerfair.client.state_import import VERSION_LOCK_NAME
 from layerfair.client.update_builder import Arrays
 from layerfair.errors import ConfigurationError
@@ -30,6 +30,8 @@ from layerfair.tensors import Weights
 logger = logging.getLogger("layerfair.client")
 
 _FORMAT_VERSION = "1"
+# Names the `evaluated` files, so that a deleted one is not taken for a version that was skipped.
+_INDEX_FILE_NAME = "evaluated.json"
 _MIN_FILE_COUNT, _MAX_FILE_COUNT, _MAX_TOTAL_BYTES = 3, 500, 1 << 30
 
 
@@ -68,7 +70,7 @@ def record_applied_updates(
     """Record the rounds of the updates that seem discarded. A backup's restore renumbers them."""
     directory = client.transport.state_directory
     lineage = read_lineage(directory, version, status)
-    for path in reversed(_list_paths(directory)):
+    for path in reversed(_list_expected_paths(directory)):
         if lineage.includes_trained_state(base_version := _get_version(path)):
             return
         if not lineage.is_update_discarded(base_version):
@@ -87,7 +89,9 @@ def record_applied_updates(
 
 def _save_discarded_tensors(directory: Path, local_weights: Arrays) -> Path:
     with lock_state(directory / VERSION_LOCK_NAME):
-        path = directory / f"discarded-{_get_version(_list_paths(directory)[-1])}.safetensors"
+        path = (
+            directory / f"discarded-{_get_version(_list_expected_paths(directory)[-1])}.safetensors"
+        )
         if not path.exists():  # After an interrupted revert, `local_weights` are the earlier ones.
             save_weights(path, local_weights, _FORMAT_VERSION, {})
         _delete_oldest_files(_list_paths(directory, "discarded"), None)
@@ -101,9 +105,13 @@ def _save_version_tensors(
     release = (status.get("releases") or {}).get("current") or {}
     with lock_state(directory / VERSION_LOCK_NAME):
         path = directory / f"evaluated-{model.version}-{model.digest}.safetensors"
-        if not path.exists():
+        if path not in _list_expected_paths(directory):
             save_weights(path, local_weights, _FORMAT_VERSION, {})
-        _delete_oldest_files(_list_paths(directory), release.get("version"))
+        expected_paths = _list_expected_paths(directory)
+        expired_paths = _delete_oldest_files(_list_paths(directory), release.get("version"))
+        names = [item.name for item in expected_paths if item not in expired_paths]
+        with StateFile(directory, _INDEX_FILE_NAME).edit() as state:
+            state["names"] = names[-_MAX_FILE_COUNT:]
 
 
 def _count_kept_files(sizes: list[int]) -> int:
@@ -112,16 +120,18 @@ def _count_kept_files(sizes: list[int]) -> int:
     return max(_MIN_FILE_COUNT, min(_MAX_FILE_COUNT, fitting_count))
 
 
-def _delete_oldest_files(paths: list[Path], released_version: int | None) -> None:
-    for path in paths[: -_count_kept_files([path.stat().st_size for path in reversed(paths)])]:
-        if _get_version(path) != released_version:
-            path.unlink()
+def _delete_oldest_files(paths: list[Path], released_version: int | None) -> list[Path]:
+    oldest = paths[: -_count_kept_files([path.stat().st_size for path in reversed(paths)])]
+    deleted = [path for path in oldest if _get_version(path) != released_version]
+    for path in deleted:
+        path.unlink()
+    return deleted
 
 
 def _find_first_unexpired_version(paths: list[Path]) -> int:
     """Return the version from which every file is kept. None has expired while another fits."""
     sizes = [path.stat().st_size for path in reversed(paths)]
-    kept_count = _count_kept_files([*sizes, sizes[-1]])
+    kept_count = _count_kept_files([*sizes, *sizes[-1:]])
     return _get_version(paths[-kept_count]) if kept_count <= len(paths) else 0
 
 
@@ -146,10 +156,10 @@ def find_undiscarded_tensors(
     """Return the tensors that `version`'s ancestors trained, or None if those are the latest.
 
     Without such a training, they are the member's first ones, overridden by `initial_weights`.
-    Raises ConfigurationError if their file has expired or is damaged, unless `may_substitute`.
+    Raises ConfigurationError if their file is missing or damaged, unless `may_substitute`.
     """
     with lock_state(directory / VERSION_LOCK_NAME, timeout):
-        evaluated = {_get_version(path): path for path in _list_paths(directory)}
+        evaluated = {_get_version(path): path for path in _list_expected_paths(directory)}
         if (last_version := max(evaluated, default=version)) >= version:
             return None
         discarded = {_get_version(path): path for path in _list_paths(directory, "discarded")}
@@ -167,7 +177,9 @@ def find_undiscarded_tensors(
             return [discarded.get(ancestor), evaluated.get(later) if is_kept else None]
 
         paths = list(evaluated.values())
-        expired = range(max(ancestors, default=-1) + 1, _find_first_unexpired_version(paths))
+        expired = range(
+            max(ancestors, default=-1) + 1, _find_first_unexpired_version(_list_paths(directory))
+        )
         if not any(max(r.start, expired.start) < min(r.stop, expired.stop) for r in lineage.ranges):
             exact = _read_first(list_exact_paths(ancestors[0]) if ancestors else paths[:1])
             if exact:
@@ -175,9 +187,9 @@ def find_undiscarded_tensors(
         if not may_substitute:
             raise ConfigurationError(
                 f"version {version} discards the rounds that last trained the local tensors, and "
-                f"their earlier values in {directory} have expired or are damaged. Restore that "
-                "directory from a backup made before those rounds, or run the member loop with "
-                "substitute_local_tensors=True, which uses the nearest saved values"
+                f"their earlier values in {directory} have expired, were deleted or are damaged. "
+                "Restore that directory from a backup made before those rounds, or run the member "
+                "loop with substitute_local_tensors=True, which uses the nearest saved values"
             )
         logger.warning("version %d gets the nearest local tensors that are still saved", version)
         earlier = [path for a in ancestors for path in (*list_exact_paths(a), evaluated.get(a))]
@@ -200,6 +212,12 @@ def _read_first(paths: Iterable[Path | None]) -> Weights | None:
 
 def _get_version(path: Path) -> int:
     return int(path.stem.split("-")[1])
+
+
+def _list_expected_paths(directory: Path) -> list[Path]:
+    """Return the paths of the `evaluated` files that have not expired, even if they are missing."""
+    names = StateFile(directory, _INDEX_FILE_NAME).read().get("names", ())
+    return sorted({*_list_paths(directory), *map(directory.joinpath, names)}, key=_get_version)
 
 
 def _list_paths(directory: Path, kind: str = "evaluated") -> list[Path]:

@@ -1,6 +1,9 @@
 """Map Flower's free-form metrics to an Evaluation."""
 
+import logging
+import re
 from collections.abc import Sequence
+from functools import cache
 from itertools import islice
 from typing import Any
 
@@ -15,13 +18,22 @@ from layerfair.protocol.evaluation import (
     validate_score,
 )
 
+logger = logging.getLogger("layerfair.client")
+
 ACCURACY_KEYS = ("accuracy", "acc", "eval_acc", "eval_accuracy", "val_accuracy", "test_accuracy")
 LOSS_KEYS = ("loss", "eval_loss", "val_loss", "test_loss")
-_AUC_KEYS = tuple(
-    prefix + name
-    for prefix in ("", "eval_", "val_", "test_")
-    for name in ("auc", "roc_auc", "auroc")
-)
+# The names of each primary metric, in lowercase and without punctuation.
+_PATTERN_BY_METRIC = {
+    metric: re.compile(
+        rf"(eval(uation)?|val(id(ation)?)?|test)?(binary|macro)?({names})(score)?(macro|ovr)?\d*"
+    )
+    for metric, names in {
+        "auc": "auc|rocauc|aucroc|auroc",
+        "average_precision": "averageprecision",
+        "balanced_accuracy": "balancedacc(uracy)?",
+    }.items()
+}
+_PRECISION_AREA_PATTERN = re.compile("prc?auc|aucpr")
 
 # The loss, the sample count and the other metrics, as NumPyClient.evaluate returns them.
 EvaluateResult = tuple[Any, Any, dict[str, Any]]
@@ -38,21 +50,44 @@ def create_evaluation(result: EvaluateResult, accuracy_key: str | None) -> Evalu
             f"set accuracy_key (received {accuracy_key!r}) to the metric's name"
         )
     uses_local_tensors = bool(metrics.pop("uses_local_tensors", False))
-    # Without this name, the headline would be the accuracy, which hides a rare class.
-    # It comes first, so that MAX_METRIC_COUNT does not omit it.
-    if (auc := _pop_metric(dict(metrics), None, _AUC_KEYS)) is not None:
-        metrics = {"auc": auc, **metrics}
-    scores = (
-        (name, float(value))
-        for name, value in metrics.items()
-        if is_valid_metric_name(name) and isinstance(value, float | np.floating)
-    )
+    numbers = {name: float(value) for name, value in metrics.items() if _is_score(value)}
+    # Without these names, the headline would be the accuracy, which hides a rare class.
+    # They come first, so that MAX_METRIC_COUNT does not omit them.
+    numbers = _find_primary_scores(numbers) | numbers
+    scores = ((name, value) for name, value in numbers.items() if is_valid_metric_name(name))
     return Evaluation(
         loss,
         accuracy,
         sample_count,
         metrics=dict(islice(scores, MAX_METRIC_COUNT)),
         uses_local_tensors=uses_local_tensors,
+    )
+
+
+def _is_score(value: object) -> bool:
+    """A score such as a recall can be the integer 0 or 1. Other integers are counts or IDs."""
+    if isinstance(value, int | np.integer):
+        return not isinstance(value, bool) and value in (0, 1)
+    return isinstance(value, float | np.floating)
+
+
+def _find_primary_scores(scores: dict[str, float]) -> dict[str, float]:
+    """Return by primary metric the score with the shortest of its names."""
+    keys = {name: re.sub("[^a-z0-9]", "", str(name).lower()) for name in scores}
+    found = {}
+    for metric, pattern in _PATTERN_BY_METRIC.items():
+        if names := [name for name, key in keys.items() if pattern.fullmatch(key)]:
+            found[metric] = scores[min(names, key=len)]
+    for name, key in () if "auc" in found else keys.items():
+        if re.search("auc|auroc", key) and not _PRECISION_AREA_PATTERN.search(key):
+            _warn_of_unknown_name(name)
+    return found
+
+
+@cache
+def _warn_of_unknown_name(name: str) -> None:
+    logger.warning(
+        "the metric %r is not reported as this member's AUC; if it is, name it auc", name
     )
 
 

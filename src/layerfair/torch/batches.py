@@ -1,8 +1,10 @@
 """Run a classifier on one batch, and align its logits with the labels."""
 
 import inspect
+import math
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import lru_cache, partial
 from typing import Any
 
@@ -22,6 +24,33 @@ _get_cached_signature = lru_cache(maxsize=4)(inspect.getfullargspec)
 Predict = Callable[[Any, Any], tuple[torch.Tensor, Any]]
 
 
+@dataclass
+class _LaterItem:
+    """An item after a batch's labels, over all batches. In `(x, flag, y)` it is the real labels."""
+
+    is_candidate: bool = True
+    has_other_values: bool = False
+    minimum: float = math.inf
+    maximum: float = -math.inf
+
+    def add_batch(self, item: Any, labels: Any) -> None:
+        if not self.is_candidate or not (count := _count_values(labels)):
+            return
+        if _count_values(item) != count:
+            self.is_candidate = False
+            return
+        values, labels = (torch.as_tensor(part).cpu().double().flatten() for part in (item, labels))
+        self.is_candidate = bool((values == values.floor()).all())
+        self.has_other_values |= not torch.equal(values, labels)
+        self.minimum = min(self.minimum, values.min().item())
+        self.maximum = max(self.maximum, values.max().item())
+
+    def could_be_labels(self, class_count: int) -> bool:
+        """Without a 0, the values are taken for the rows' weights."""
+        is_in_range = self.minimum == 0 and self.maximum < class_count
+        return self.is_candidate and self.has_other_values and is_in_range
+
+
 class BatchReader:
     """Reads the batches of one evaluation, and resolves what a single batch leaves ambiguous."""
 
@@ -32,15 +61,17 @@ class BatchReader:
         self._class_count = 0
         self._ambiguous_shapes: str | None = None
         self._has_row_labels = False
+        self._later_items: dict[int, _LaterItem] = {}
         self._has_negative_output = self._has_positive_output = False
         self._classify_output: Callable[[], OutputKind] | None = None
 
     def read_rows(self, batch: Any) -> tuple[torch.Tensor, torch.Tensor]:
-        """Return float32 logits of shape (rows, classes) and each row's class index, on the CPU."""
+        """Return logits of shape (rows, classes), at least in float32, and the class indexes."""
         output, labels = (
             self._predict(self._model, batch) if self._predict else self._run_batch(batch)
         )
-        output, labels = output.float().cpu(), torch.as_tensor(labels).cpu().double()
+        output = output.cpu().to(torch.promote_types(output.dtype, torch.float32))
+        labels = torch.as_tensor(labels).cpu().double()
         if _may_be_one_hot(output, labels):
             if labels.shape[-1] == self._class_count:  # `squeeze` on a batch of one row.
                 output = output.reshape(labels.shape)
@@ -66,6 +97,12 @@ class BatchReader:
                 "the model's outputs have one sign for any input, so they may be multiples or "
                 f"logarithms of probabilities instead of logits; {_PREDICT_HINT}"
             )
+        for index, item in self._later_items.items():
+            if item.could_be_labels(max(2, self._class_count)):
+                raise ValueError(
+                    f"a batch's item {index} has class indexes, like the item that follows the "
+                    f"inputs, so either could be the labels; {_PREDICT_HINT}"
+                )
         if self._ambiguous_shapes and not self._has_row_labels:
             raise ValueError(
                 f"{self._ambiguous_shapes} may be one-hot rows, or one logit for each label; "
@@ -81,14 +118,14 @@ class BatchReader:
         return False
 
     def _convert_to_logits(self, output: torch.Tensor) -> torch.Tensor:
-        limits, has_one_column = torch.finfo(torch.float32), output.shape[1] == 1
+        limits, has_one_column = torch.finfo(output.dtype), output.shape[1] == 1
         if self._kind == "unknown" and len(output) and not (has_one_column or self._class_count):
             is_distribution = (output.sum(dim=1) - 1).abs().max() < 1e-4
             self._kind = "softmax" if is_distribution else "unknown"
         if self._kind == "softmax" and not has_one_column:
             return output.clamp(min=limits.tiny).log()
         if self._kind in ("sigmoid", "softmax"):
-            # Near 0, float32 resolves far smaller differences than near 1.
+            # Near 0, a float resolves far smaller differences than near 1.
             output = output.clamp(limits.tiny, 1 - limits.eps).logit()
         return torch.cat([torch.zeros_like(output), output], dim=1) if has_one_column else output
 
@@ -108,6 +145,8 @@ class BatchReader:
         else:
             indexes = _list_label_indexes(batch, signature)
             arguments, keywords, labels = batch[: indexes[-1]], {}, batch[indexes[-1]]
+            for index in range(indexes[-1] + 1, len(batch)):
+                self._later_items.setdefault(index, _LaterItem()).add_batch(batch[index], labels)
             if len(indexes) == 1 or self._has_checked_labels:
                 output = _compute_output(model, arguments, keywords)
             else:

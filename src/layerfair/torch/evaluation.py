@@ -89,7 +89,11 @@ def evaluate_classifier(
 
 
 def _compute_class_scores(logits: torch.Tensor) -> torch.Tensor:
-    """Return values that order the rows as each class's probability does."""
-    if logits.shape[1] == 2:  # Unlike probabilities, log-odds do not saturate into ties.
+    """Return each class's log-odds, which unlike its probabilities do not saturate into ties."""
+    if logits.shape[1] == 2:
         return logits - logits.flip(1)
-    return logits.double().log_softmax(dim=1).float()
+    log_probabilities, best = logits.double().log_softmax(dim=1), logits.argmax(1, keepdim=True)
+    # Only the best class's probability can round to 1.
+    others = log_probabilities.scatter(1, best, -math.inf).logsumexp(dim=1, keepdim=True)
+    complements = (-log_probabilities.exp()).log1p().scatter(1, best, others)
+    return (log_probabilities - complements).to(logits.dtype)

@@ -12,7 +12,7 @@ from torch import nn
 
 from layerfair.client import Client, NoReleaseError, Release
 from layerfair.client.best_versions import find_state_directory, load_best_version
-from layerfair.client.local_tensors import find_release_tensors
+from layerfair.client.local_tensors import check_promoted_release, find_release_tensors
 from layerfair.client.member import MemberOptions, get_update_direction, iterate_versions
 from layerfair.client.update_builder import Arrays
 from layerfair.client.version_tensors import find_undiscarded_tensors, record_applied_updates
@@ -24,6 +24,8 @@ from layerfair.torch.distributed import DistributedModel
 from layerfair.torch.input_sampler import InputSampler
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.lost_tensors import warn_of_lost_tensors
+from layerfair.torch.program import has_program
+from layerfair.torch.state_dict import get_tensors, unwrap_module
 
 Module = TypeVar("Module", bound=nn.Module)
 
@@ -191,16 +193,34 @@ def fetch_release_tensors(
     try:
         state.check_shared_layout(release.published_weights)
     except InvalidModelError as error:
-        first_version = client.get_status(get_remaining_seconds()).get("replacement_version") or 0
-        if first_version <= release.version:
-            raise
-        raise InvalidModelError(
-            f"release {release.number} (version {release.version}) does not fit the module: "
-            f"it precedes the model's replacement in version {first_version}. Load it into "
-            "the earlier model definition, or wait for the new model's first release"
-        ) from error
+        if message := _describe_replacement(client, release, get_remaining_seconds()):
+            raise InvalidModelError(message) from error
+        raise
+    # A new architecture can have the tensors of the earlier one.
+    if release.program and (
+        message := _describe_replacement(client, release, get_remaining_seconds())
+    ):
+        program = client.fetch_model(timeout=get_remaining_seconds()).program
+        module, tensors = unwrap_module(state.module), get_tensors(state.module)
+        if program and program != release.program and has_program(module, program, tensors):
+            raise InvalidModelError(message)
+    if state.local_names:
+        check_promoted_release(client, release, get_remaining_seconds())
     saved = find_release_tensors(client, release, state.local_names, get_remaining_seconds())
     return release, saved or _find_reverted_tensors(client, state, None, get_remaining_seconds)
+
+
+def _describe_replacement(client: Client, release: Release, timeout: float | None) -> str | None:
+    """Return the message for a module that `release` does not fit, if it precedes a replacement."""
+    if (
+        first_version := client.get_status(timeout).get("replacement_version") or 0
+    ) <= release.version:
+        return None
+    return (
+        f"release {release.number} (version {release.version}) does not fit the module: "
+        f"it precedes the model's replacement in version {first_version}. Load it into "
+        "the earlier model definition, or wait for the new model's first release"
+    )
 
 
 def load_latest_model(

@@ -12,6 +12,7 @@ import operator
 import warnings
 import zlib
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import asdict, dataclass
 from typing import Any
 
@@ -178,13 +179,15 @@ def _trace_program(call: _NamedCall, inputs: Tensors, weights: Mapping[str, Any]
     return program
 
 
-def _export_program(module: nn.Module, example_inputs: ExampleInputs, weights: Tensors) -> str:
-    """Trace a copy of `module`, and check that the encoded program gives the same outputs."""
+def _name_example_inputs(module: nn.Module, example_inputs: ExampleInputs) -> Tensors:
     if isinstance(example_inputs, Mapping):
-        inputs = name_inputs(module, (), example_inputs)
-    else:
-        args = [example_inputs] if isinstance(example_inputs, torch.Tensor) else example_inputs
-        inputs = name_inputs(module, args, {})
+        return name_inputs(module, (), example_inputs)
+    args = [example_inputs] if isinstance(example_inputs, torch.Tensor) else example_inputs
+    return name_inputs(module, args, {})
+
+
+def _export_program(module: nn.Module, inputs: Tensors, weights: Tensors) -> str:
+    """Trace a copy of `module`, and check that the encoded program gives the same outputs."""
     inputs = {n: t.cpu()[torch.arange(MIN_ROW_COUNT) % len(t)] for n, t in inputs.items()}
     call = _NamedCall(copy_module(module).cpu(), list(inputs))
     with use_evaluation_mode(call):
@@ -222,6 +225,17 @@ def _infer_example_inputs(module: nn.Module) -> torch.Tensor:
     raise InvalidModelError("the module's first layer is not Linear, BatchNorm1d or LayerNorm")
 
 
+def has_program(module: nn.Module, text: str, weights: Tensors) -> bool:
+    """Return whether `module` exports to the program `text`. False if it cannot be exported."""
+    with suppress(Exception), preserve_random_state(), warnings.catch_warnings(action="ignore"):
+        inputs = {
+            name: torch.zeros(1, *shape, dtype=_decode_argument(dtype, {}))
+            for name, dtype, shape in decode_program(text).inputs.values()
+        }
+        return _export_program(module, inputs, weights) == text
+    return False
+
+
 def export_program(
     module: nn.Module, example_inputs: ExampleInputs | None, weights: Tensors
 ) -> str | None:
@@ -232,7 +246,7 @@ def export_program(
     try:
         with preserve_random_state(), warnings.catch_warnings(action="ignore"):
             inputs = _infer_example_inputs(module) if example_inputs is None else example_inputs
-            return _export_program(module, inputs, weights)
+            return _export_program(module, _name_example_inputs(module, inputs), weights)
     except Exception as error:  # Tracing runs the user's code.
         if example_inputs is not None:
             raise InvalidModelError(

@@ -1,0 +1,106 @@
+"""No release is scored or loaded in another architecture, or with another model's local tensors."""
+
+import pytest
+from support.commands import read_json, run_command
+from support.torch_models import adapter, create_cluster, evaluate, nn, torch, train
+
+from layerfair import Client
+from layerfair.errors import ConfigurationError, InvalidModelError
+
+HEAD = ["2.*"]
+
+
+def create_model(activation=nn.ReLU, seed=0):
+    torch.manual_seed(seed)
+    return nn.Sequential(nn.Linear(8, 8), activation(), nn.Linear(8, 2))
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    settings = {"release_approval": "manual", "min_updates": 1}
+    with create_cluster(tmp_path, create_model(), **settings) as cluster:
+        run_command(cluster.admin_kit, "model", "release", 0)
+        yield cluster
+
+
+def add_challenger(cluster, name, model):
+    adapter.save_initial_model(model, path := cluster.directory / f"{name}.safetensors")
+    options = ("--challenges", "default", "--set", "round_seconds=0.1", "--set", "min_updates=1")
+    run_command(cluster.admin_kit, "models", "add", name, path, *options)
+    run_command(cluster.admin_kit, "model", "release", 0, "--model", name)
+
+
+def run_once(cluster, model_name, model, member_id="a", **options):
+    kit = cluster.member_kits[member_id]
+    adapter.run_member(kit, model, train, evaluate, model_name=model_name, once=True, **options)
+
+
+def count_comparisons(cluster, name):
+    return read_json(cluster.admin_kit, "models", "compare", name)["compared_member_count"]
+
+
+def test_loop_compares_only_models_with_equal_programs(cluster, caplog):
+    add_challenger(cluster, "tanh", create_model(nn.Tanh))
+    run_once(cluster, "tanh", create_model(nn.Tanh))
+    assert count_comparisons(cluster, "tanh") == 0
+    assert "the programs in the model files differ; call compare_challenger" in caplog.text
+
+    add_challenger(cluster, "relu", create_model(seed=1))
+    run_once(cluster, "relu", create_model())
+    scores = read_json(cluster.admin_kit, "models", "compare", "relu")["result"]["all_members"]
+    assert scores["champion"] == pytest.approx(evaluate(create_model()).metrics["auc"])
+
+
+def test_loop_does_not_compare_if_a_tensor_is_local_in_either_model(cluster, tmp_path, caplog):
+    add_challenger(cluster, "relu", create_model(seed=1))
+    model = create_model()
+    model.register_buffer("unpublished", torch.ones(1))
+    run_once(cluster, "relu", model, "b", local_tensors=["unpublished"])
+    assert "because it has local tensors" in caplog.text
+
+    run_once(cluster, "default", create_model(), local_tensors=HEAD)
+    run_once(cluster, "relu", create_model())
+    assert "local tensors in the champion" in caplog.text
+    assert count_comparisons(cluster, "relu") == 0
+
+
+def test_loop_compares_later_releases_after_a_refusal(cluster, tmp_path):
+    admin, kit, model = cluster.admin_kit, cluster.member_kits["a"], create_model()
+    add_challenger(cluster, "relu", create_model(seed=1))
+    (path := tmp_path / "LICENSE").write_text("text")
+    for name in ("default", "relu"):
+        run_command(admin, "attachment", "add", path, "--model", name)
+    for version in adapter.iterate_rounds(kit, model, evaluate, model_name="relu", round_count=2):
+        train(model)
+        if version == 1:
+            assert count_comparisons(cluster, "relu") == 0
+            adapter.run_member(kit, create_model(), train, evaluate, round_count=1)
+            for name in ("default", "relu"):
+                run_command(admin, "model", "release", 1, "--model", name)
+    assert count_comparisons(cluster, "relu") == 1
+
+
+def test_promoted_release_never_loads_with_the_champions_local_tensors(cluster):
+    kit = cluster.member_kits["a"]
+    add_challenger(cluster, "card-2", create_model(seed=1))
+    for name in ("default", "card-2"):
+        run_once(cluster, name, create_model(), local_tensors=HEAD)
+    run_command(cluster.admin_kit, "models", "promote", "card-2", "--force")
+    with pytest.raises(ConfigurationError, match="with model_name='card-2'"):
+        adapter.load_released_model(kit, create_model(), local_tensors=HEAD)
+    adapter.load_released_model(
+        kit, first := create_model(), model_name="card-2", local_tensors=HEAD
+    )
+    adapter.load_released_model(kit, second := create_model())
+    assert torch.equal(first[0].weight, second[0].weight)
+
+
+def test_release_never_loads_into_the_architecture_that_replaced_it(cluster, tmp_path):
+    kit = cluster.member_kits["a"]
+    adapter.save_initial_model(create_model(nn.Tanh), path := tmp_path / "tanh.safetensors")
+    run_command(cluster.admin_kit, "model", "replace", path)
+    with Client(kit) as client:
+        client.fetch_model(0, timeout=120)
+    with pytest.raises(InvalidModelError, match="precedes the model's replacement"):
+        adapter.load_released_model(kit, create_model(nn.Tanh))
+    assert adapter.load_released_model(kit, create_model()) == 1
