@@ -1,6 +1,7 @@
 """Where the Flower adapters must infer something, they are right or refuse."""
 
 import importlib
+import time
 import os
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -136,9 +137,8 @@ def create_strategy(accuracy):
     status, manager = flwr.common.Status(flwr.common.Code.OK, ""), flwr.server.SimpleClientManager()
     result = flwr.common.EvaluateRes(status, 1.0, 10, {"accuracy": accuracy})
     for client_id in "ab":
-        manager.register(
-            SimpleNamespace(cid=client_id, evaluate=lambda *_, **__: result, reconnect=Mock())
-        )
+        calls = {"evaluate": Mock(return_value=result), "fit": Mock(), "reconnect": Mock()}
+        manager.register(SimpleNamespace(cid=client_id, **calls))
     return adapter.FairStrategy(), manager
 
 
@@ -148,9 +148,22 @@ def create_parameters(value):
 
 def test_the_strategy_refuses_an_invalid_evaluation():
     strategy, manager = create_strategy(90.0)
+    server = flwr.server.Server(client_manager=manager, strategy=strategy)
+    server.parameters = create_parameters(0)
     with pytest.raises(InvalidUpdateError, match="accuracy"):
-        strategy.configure_fit(1, create_parameters(0), manager)
+        server.fit_round(1, None)
     assert [client.reconnect.call_count for client in manager.all().values()] == [1, 1]
+
+
+def test_the_strategy_evaluates_a_new_client_within_the_round_timeout():
+    strategy, manager = create_strategy(0.9)
+    blocked = manager.all()["b"]
+    blocked.evaluate.side_effect = lambda ins, timeout, group_id: time.sleep(min(timeout, 1)) or 1 / 0
+    server = flwr.server.Server(client_manager=manager, strategy=strategy)
+    server.parameters = create_parameters(0)
+    server.fit_round(1, 0.1)
+    assert blocked.evaluate.call_args.kwargs["timeout"] == 0.1
+    assert not blocked.fit.called
 
 
 def test_the_strategies_refuse_weights_that_a_wrapper_changed():

@@ -237,6 +237,32 @@ def test_labels_are_never_sampled():
         assert rows[expected_names[1]].min() == 7
 
 
+class LossModel(nn.Linear):
+    def forward(self, features, is_fraud=None):
+        logits = super().forward(features)
+        return logits if is_fraud is None else nn.functional.cross_entropy(logits, is_fraud)
+
+
+@pytest.mark.parametrize("has_program", [False, True])
+def test_labels_under_another_name_are_not_sent(tmp_path, monkeypatch, has_program):
+    def train_with_loss(model):
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+        model(FEATURES, LABELS).backward()
+        optimizer.step()
+
+    def evaluate_with_loss(model):
+        return Evaluation(model(*HELD_OUT).item(), None, 600)
+
+    if not has_program:
+        monkeypatch.setattr("layerfair.torch.initial_model.export_program", lambda *_: None)
+    with create_cluster(tmp_path, model := LossModel(8, 2)) as cluster:
+        evaluate_model = evaluate_with_loss if has_program else evaluate
+        adapter.run_member(
+            cluster.member_kits["a"], model, train_with_loss, evaluate_model, once=True
+        )
+        assert list(fetch_reference(cluster).quantiles) == ["0"]
+
+
 @pytest.mark.parametrize(
     ("inputs", "message"),
     [

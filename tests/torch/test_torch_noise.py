@@ -1,6 +1,7 @@
 """No update bypasses `add_noise`, and all runs together stay within a private `round_count`."""
 
 import copy
+import random
 import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,6 +22,8 @@ from support.torch_models import (
 
 import layerfair
 from layerfair import Client, InvalidUpdateError
+from layerfair.client import Model
+from layerfair.client.noise import compute_noisy_changes
 from layerfair.torch.opacus_detection import OpacusDetector
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::RuntimeWarning")
@@ -126,6 +129,20 @@ def test_a_failed_noise_function_saves_and_spends_nothing(tmp_path, monkeypatch)
                 run_member(add_noise)
         run_member(replace_with_noise)
     assert list(map(has_only_noise, uploads)) == [True]
+
+
+def test_known_seeds_do_not_determine_the_noise(monkeypatch):
+    def add_noise(update):
+        return {"w": np.array([random.random(), np.random.rand(), torch.rand(()).item()])}
+
+    def draw_noise():
+        monkeypatch.setattr("layerfair.client.random_state._block_numbers", iter([0]))
+        for set_seed in (random.seed, np.random.seed, torch.manual_seed):
+            set_seed(42)
+        return compute_noisy_changes(add_noise, Model(0, "", weights), weights, ())["w"]
+
+    weights = {"w": np.zeros(3, np.float32)}
+    assert (draw_noise() != draw_noise()).all()
 
 
 def test_restarts_share_the_budget(tmp_path, monkeypatch, caplog):

@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 
 from layerfair.client.download import Model
+from layerfair.client.random_state import preserve_random_state
 from layerfair.client.tied_changes import compute_change
 from layerfair.client.update_builder import Arrays
 from layerfair.errors import InvalidUpdateError
@@ -49,7 +50,9 @@ def compute_noisy_changes(
         if sent_names := [name for name in names if name not in unsent_names]:
             source_by_name |= dict.fromkeys(names, sent_names[0])
     shapes = {name: changes[name].shape for name in source_by_name.values()}
-    noisy = _validate_result(add_noise({name: np.array(changes[name]) for name in shapes}), shapes)
+    with preserve_random_state(is_secret=True):
+        result = add_noise({name: np.array(changes[name]) for name in shapes})
+    noisy = _validate_result(result, shapes)
     return {
         name: noisy[source_by_name[name]].reshape(change.shape)
         if name in source_by_name

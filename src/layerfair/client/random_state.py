@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import pickle
 import random
+import secrets
 import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -18,14 +19,15 @@ def _derive_seed(state: object, block_number: int) -> int:
 
 
 @contextmanager
-def preserve_random_state() -> Iterator[None]:
+def preserve_random_state(*, is_secret: bool = False) -> Iterator[None]:
     """Restore the generators of Python, NumPy and, if it is imported, PyTorch.
 
     Inside the block, they are seeded with hashes of their states and of the block's number.
     Otherwise, noise that any thread draws there would be drawn again after it or in the next block,
-    and would cancel in the difference of two results.
+    and would cancel in the difference of two results. With `is_secret`, the number is random,
+    because others may know the states: a Hugging Face Trainer always sets the seed.
     """
-    number = next(_block_numbers)
+    number = secrets.randbits(128) if is_secret else next(_block_numbers)
     with ExitStack() as stack:
         stack.callback(random.setstate, python_state := random.getstate())
         random.seed(_derive_seed(python_state, number))

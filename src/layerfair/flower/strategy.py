@@ -5,9 +5,12 @@ supplies it. Before training, a strategy therefore evaluates the sampled clients
 phase missed, which in the first round is all of them.
 """
 
+import copy
 import inspect
 import logging
-from collections.abc import Callable, Iterable, Mapping, Sequence
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 import numpy as np
@@ -164,6 +167,8 @@ class FairStrategy(FedAvg):
         self._accuracy_key = accuracy_key
         self._aggregator_options = aggregator_options
         self._rounds: _FairRounds
+        self._client_manager: ClientManager | None = None
+        self._unrecorded_results: list[tuple[ClientProxy, EvaluateRes]] = []
 
     def __repr__(self) -> str:
         return "FairStrategy()"
@@ -171,11 +176,17 @@ class FairStrategy(FedAvg):
     def configure_fit(
         self, server_round: int, parameters: Parameters, client_manager: ClientManager
     ) -> list[tuple[ClientProxy, FitIns]]:
-        try:
+        self._client_manager = client_manager
+        with self._disconnect_on_error():
             return self._prepare_round(server_round, parameters, client_manager)
+
+    @contextmanager
+    def _disconnect_on_error(self) -> Iterator[None]:
+        try:
+            yield
         except LayerfairError:
             # After an exception, Flower's server cannot exit while a client stays connected.
-            clients = client_manager.all().values() if client_manager else ()
+            clients = self._client_manager.all().values() if self._client_manager else ()
             requests = [(client, ReconnectIns(None)) for client in clients]
             reconnect_clients(requests, None, _DISCONNECT_TIMEOUT_SECONDS)
             raise
@@ -193,10 +204,26 @@ class FairStrategy(FedAvg):
         instructions = super().configure_fit(server_round, parameters, client_manager)
         create_config = self.on_evaluate_config_fn
         request = EvaluateIns(parameters, create_config(server_round) if create_config else {})
-        requests = [(c, request) for c, _ in instructions if c.cid not in self._rounds.evaluations]
-        results, _ = evaluate_clients(requests, None, _EVALUATION_TIMEOUT_SECONDS, server_round)
-        self._record_evaluations(results)
-        return instructions
+        self._unrecorded_results = []
+        return [
+            (c if c.cid in self._rounds.evaluations else self._add_evaluation(c, request), fit_ins)
+            for c, fit_ins in instructions
+        ]
+
+    def _add_evaluation(self, client: ClientProxy, request: EvaluateIns) -> ClientProxy:
+        """Return a proxy that evaluates before it trains. Only its `fit` learns `round_timeout`."""
+        results = self._unrecorded_results
+
+        def evaluate_and_fit(ins: FitIns, timeout: float | None, group_id: int) -> FitRes:
+            started_at = time.monotonic()
+            results.extend(evaluate_clients([(client, request)], None, timeout, group_id)[0])
+            if timeout is not None and time.monotonic() - started_at >= timeout:
+                raise TimeoutError(f"the evaluation of client {client.cid} exceeded {timeout=}")
+            return client.fit(ins, timeout=timeout, group_id=group_id)
+
+        proxy = copy.copy(client)
+        vars(proxy)["fit"] = evaluate_and_fit
+        return proxy
 
     def aggregate_fit(
         self,
@@ -204,6 +231,8 @@ class FairStrategy(FedAvg):
         results: list[tuple[ClientProxy, FitRes]],
         failures: list[tuple[ClientProxy, FitRes] | BaseException],
     ) -> tuple[Parameters | None, dict[str, Scalar]]:
+        with self._disconnect_on_error():
+            self._record_evaluations(self._unrecorded_results)
         if failures and not self.accept_failures:
             results = []  # The evaluations may still restore an earlier version.
         weights, counts = self._rounds.aggregate(

@@ -2,7 +2,7 @@
 
 import heapq
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -18,7 +18,8 @@ from layerfair.tensors.reference_file import (
     index_distinct_rows,
 )
 from layerfair.torch.call_hooks import watch_calls
-from layerfair.torch.model_calls import Tensors, name_inputs
+from layerfair.torch.model_calls import Tensors, list_parameter_names, name_inputs
+from layerfair.torch.program import decode_program
 from layerfair.torch.state_dict import convert_to_array, unwrap_module
 from layerfair.torch.step_hooks import watch_optimizers
 
@@ -53,6 +54,29 @@ class InputSampler:
         self._pending_batch: Tensors | None = None
         self._remaining_call_count = self._remaining_row_count = 0
         self._problem: str | None = None
+        self._parameter_names: set[str] = set()
+
+    @contextmanager
+    def select_inputs(self, program: str | None) -> Iterator[None]:
+        """Sample the optional inputs that `program` has, or else the evaluation inside the block.
+
+        One that only the training fills has the labels, whatever its name.
+        """
+        module = unwrap_module(self._module)
+
+        def record_names(args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+            with suppress(TypeError, ValueError):  # A TorchScript method has no signature.
+                names = [*map(str, range(len(args))), *kwargs]
+                self._parameter_names = list_parameter_names(module, names)
+
+        with ExitStack() as stack:
+            if program and not self._parameter_names:
+                with suppress(InvalidModelError):
+                    inputs = decode_program(program).inputs.values()
+                    record_names((), dict.fromkeys(name for name, _, _ in inputs))
+            if not self._parameter_names:
+                stack.enter_context(watch_calls(module, record_names))
+            yield
 
     @contextmanager
     def sample_calls(self) -> Iterator[None]:
@@ -80,7 +104,7 @@ class InputSampler:
             return None
         self._pending_batch = None
         with self._record_failure():
-            inputs = name_inputs(unwrap_module(self._module), args, kwargs)
+            inputs = name_inputs(unwrap_module(self._module), args, kwargs, self._parameter_names)
             first = next(iter(inputs.values()))
             if first.is_cuda and torch.cuda.is_current_stream_capturing():
                 return None

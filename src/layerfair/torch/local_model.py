@@ -270,12 +270,14 @@ class TorchModel:
         self._builder = UpdateBuilder()
         self._recorder: GradientRecorder | None = None
         self.sampler: InputSampler | None = None
+        self._program: str | None = None
         self._opacus = OpacusDetector(state.module.parameters)
         self._is_cancelled = False
         self.is_sender = self.starts_from_published = True
         self.on_unsaved_tensors: Callable[[set[str]], None] = lambda names: None
 
     def load_weights(self, model: Model) -> Model:
+        self._program = model.program
         with use_training_mode(self.state.module):
             unsaved_names = set() if self._published_weights else self.state.restore_local_weights()
             self._published_weights = self.state.load_shared_weights(model.published_weights)
@@ -293,7 +295,8 @@ class TorchModel:
         return replace(model, published_weights=self._published_weights)
 
     def evaluate_weights(self) -> Evaluation:
-        evaluation = self.call_evaluate()
+        with self.sampler.select_inputs(self._program) if self.sampler else nullcontext():
+            evaluation = self.call_evaluate()
         # Observers and `max_norm` write in evaluation mode, which would disclose held-out rows.
         self.state.restore_tensors(self.get_base_arrays())
         return self._mark_local_tensors(evaluation)

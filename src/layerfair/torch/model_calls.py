@@ -1,7 +1,7 @@
 """Name the inputs of a module's call and select its output, alike on members and in workers."""
 
 import inspect
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -15,13 +15,29 @@ from layerfair.torch.batches import LABEL_KEYS
 Tensors = dict[str, torch.Tensor]
 
 
-def name_inputs(module: nn.Module, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Tensors:
-    """Return the inputs of a call without its labels, or raise unless all are rows of a table."""
+def list_parameter_names(module: nn.Module, input_names: Collection[str]) -> set[str]:
+    """Return the parameters of `forward` that receive the inputs with these names."""
+    names = dict(enumerate(inspect.signature(module.forward).parameters))
+    return {names.get(int(name), name) if name.isdecimal() else name for name in input_names}
+
+
+def name_inputs(
+    module: nn.Module,
+    args: Sequence[Any],
+    kwargs: Mapping[str, Any],
+    parameter_names: Collection[str] = (),
+) -> Tensors:
+    """Return the inputs of a call without its labels, or raise unless all are rows of a table.
+
+    If `parameter_names` are given, any other optional parameter is taken for labels.
+    """
     kwargs = {name: value for name, value in kwargs.items() if name not in LABEL_KEYS}
     with suppress(TypeError, ValueError):  # A keyword and its position must give the same name.
         bound = inspect.signature(module.forward).bind_partial(*args, **kwargs)
         for name in list(bound.arguments)[1:]:
-            if name in LABEL_KEYS or bound.arguments[name] is None:
+            is_optional = bound.signature.parameters[name].default is not inspect.Parameter.empty
+            is_unused = is_optional and parameter_names and name not in parameter_names
+            if name in LABEL_KEYS or bound.arguments[name] is None or is_unused:
                 del bound.arguments[name]
         args, kwargs = bound.args, bound.kwargs
     inputs = {**{str(index): value for index, value in enumerate(args)}, **kwargs}
