@@ -12,6 +12,8 @@ from layerfair import Client, Evaluation, FairAggregator, InvalidUpdateError, Me
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 from layerfair.errors import InvalidModelError
+from layerfair.protocol.evaluation import validate_evaluation
+from layerfair.rounds.evaluations import reduce_evaluation
 
 os.environ["FLWR_TELEMETRY_ENABLED"] = "0"  # Flower reads it on import.
 flwr = pytest.importorskip("flwr")
@@ -383,6 +385,15 @@ def test_common_names_of_the_auc_give_the_primary_metric(name):
         name: 0.6,
         **others,
     }
+
+
+def test_an_undefined_auc_marks_rows_of_one_class():
+    result = (0.5, 10, {"accuracy": 0.9, "ROC-AUC": float("nan")})
+    summary = reduce_evaluation(
+        "a", 0, validate_evaluation(adapter.metrics.create_evaluation(result, None))
+    )
+    assert (summary.balanced_sample_count, summary.accuracy) == (0, 0.9)
+    assert (summary.balanced_accuracy, summary.recall, summary.precision) == (None, None, None)
 
 
 def test_a_score_may_be_the_integer_0_or_1():

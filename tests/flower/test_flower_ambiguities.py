@@ -1,8 +1,8 @@
 """Where the Flower adapters must infer something, they are right or refuse."""
 
 import importlib
-import time
 import os
+import time
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -158,7 +158,9 @@ def test_the_strategy_refuses_an_invalid_evaluation():
 def test_the_strategy_evaluates_a_new_client_within_the_round_timeout():
     strategy, manager = create_strategy(0.9)
     blocked = manager.all()["b"]
-    blocked.evaluate.side_effect = lambda ins, timeout, group_id: time.sleep(min(timeout, 1)) or 1 / 0
+    blocked.evaluate.side_effect = lambda ins, timeout, group_id: (
+        time.sleep(min(timeout, 1)) or 1 / 0
+    )
     server = flwr.server.Server(client_manager=manager, strategy=strategy)
     server.parameters = create_parameters(0)
     server.fit_round(1, 0.1)

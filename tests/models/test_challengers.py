@@ -196,16 +196,22 @@ class VersionScores(PerturbedModel):
         return Evaluation(0.5, 0.75 if self.model.version else 0.5, 100)
 
 
-def test_member_loop_compares_a_challenger_with_the_same_tensors(cluster):
+@pytest.mark.parametrize("reported_loss", [0.5, 0.25])
+def test_member_loop_compares_a_challenger_with_the_same_tensors(cluster, reported_loss):
+    """Without programs, the loop must reproduce the member's loss of the champion."""
     admin = cluster.admin_kit
+    with Client(cluster.member_kits["member-001"]) as client:
+        client.submit_evaluation(client.fetch_model(), Evaluation(reported_loss, 0.5, 100))
+    run_command(admin, "model", "release", 0)
     run_command(admin, "models", "add", "copy", "--from", "default", "--challenges", "default")
     connect_to_model(cluster, "copy")[1].complete_round()
     run_command(admin, "model", "release", 1, "--model", "copy")
     kit = cluster.member_kits["member-001"]
     assert fetch_attachments(kit, model_name="copy") == {"old.json": b"1"}
     assert list(iterate_versions(kit, VersionScores(), model_name="copy", once=True)) == [1]
-    result = read_json(admin, "models", "compare", "copy")["result"]["worst_decile"]
-    assert (result["challenger"], result["champion"]) == (0.75, 0.5)
+    result = read_json(admin, "models", "compare", "copy")["result"]
+    scores = result and (result["worst_decile"]["challenger"], result["worst_decile"]["champion"])
+    assert scores == ((0.75, 0.5) if reported_loss == 0.5 else None)
 
 
 @pytest.mark.parametrize("is_released", [True, False])

@@ -1,6 +1,7 @@
 """Evaluate a challenger's release and its champion's on the same rows."""
 
 import logging
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -17,7 +18,7 @@ from layerfair.client.releases import Release
 from layerfair.client.staged_tensors import LOCAL_FILE_NAME
 from layerfair.errors import LayerfairError
 from layerfair.protocol.attachments import select_digests
-from layerfair.protocol.evaluation import Evaluation
+from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.protocol.models import COMPARISON_PATH, DEFAULT_MODEL
 from layerfair.protocol.primary_metric import request_metric
 
@@ -152,12 +153,15 @@ class LoopComparison:
         elif names := self._list_changed_attachments(challenger, champion, champion_client):
             reason = f"the attachments differ in {', '.join(names)}"
         # Equal tensors do not show that the operators between them are equal.
-        elif None in (programs := {program, challenger.program, champion.program}):
-            reason = (
-                "a model file has no program, which would show that the architectures are equal"
-            )
-        elif len(programs) > 1:
+        elif len({program, challenger.program, champion.program} - {None}) > 1:
             reason = "the programs in the model files differ"
+        elif None in (program, champion.program) and not self._reproduces_loss(
+            champion, champion_client
+        ):
+            reason = (
+                "a model file has no program, and this loop's model does not reproduce a loss that "
+                "the member has reported for the champion's release"
+            )
         else:
             return releases
         self._refused_numbers = challenger.number, champion.number
@@ -168,6 +172,21 @@ class LoopComparison:
                 reason,
             )
         return None
+
+    def _reproduces_loss(self, champion: Release, champion_client: Client) -> bool:
+        """Without programs, this shows that the loop's model computes what the champion's does."""
+        own = (champion_client.get_release_report(champion.number) or {}).get("own_result") or {}
+        if own.get("loss") is None:
+            return False
+        with preserve_random_state():
+            evaluation = validate_evaluation(
+                self._evaluate(champion_client.transport.model_name, champion)
+            )
+        return (
+            evaluation.sample_count == own["sample_count"]
+            and evaluation.loss is not None
+            and math.isclose(evaluation.loss, own["loss"], rel_tol=1e-5)
+        )
 
     def _list_changed_attachments(
         self, challenger: Release, champion: Release, champion_client: Client

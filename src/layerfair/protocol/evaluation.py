@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from layerfair.errors import InvalidUpdateError
+from layerfair.protocol.primary_metric import is_ranking_metric
 
 # Distinguishes the status 204 of a saved evaluation from a proxy's.
 SAVED_HEADER = "Layerfair-Saved"
@@ -30,7 +31,8 @@ class Evaluation:
     confusion_matrix: Sequence[Sequence[int]] | None = None
     """Entry [i][j] counts the rows of true class i that were predicted as class j."""
     metrics: Mapping[str, float] | None = None
-    """Further scores by name, such as {"auc": 0.91}. A NaN or infinite one is omitted."""
+    """Further scores by name, such as {"auc": 0.91}. A NaN or infinite one is omitted.
+    Without `confusion_matrix`, an AUC of NaN means that the rows have one class."""
     uses_local_tensors: bool = False
     """Whether the evaluated model also had tensors that stay with the member."""
 
@@ -114,6 +116,14 @@ def _validate_metrics(value: Any) -> dict[str, float] | None:
     return {name: score for name, score in scores.items() if score is not None} or None
 
 
+def _has_undefined_ranking(metrics: Any) -> bool:
+    """Libraries return an AUC of NaN for rows of one class, which must not count as an omission."""
+    return isinstance(metrics, Mapping) and any(
+        is_ranking_metric(str(name)) and math.isnan(_convert_number(value) or 0)
+        for name, value in metrics.items()
+    )
+
+
 def validate_evaluation(evaluation: Evaluation) -> Evaluation:
     """Return a copy of built-in types and finite numbers, or raise InvalidUpdateError."""
     if not isinstance(evaluation, Evaluation):
@@ -129,6 +139,8 @@ def validate_evaluation(evaluation: Evaluation) -> Evaluation:
     accuracy, matrix, metrics = evaluation.accuracy, evaluation.confusion_matrix, evaluation.metrics
     if loss is None or sample_count == 0:  # Either can also make the accuracy NaN.
         accuracy = validate_score("accuracy", accuracy)
+    elif matrix is None and _has_undefined_ranking(metrics):
+        matrix = ((sample_count, 0), (0, 0))  # It marks rows of one class, and gives no score.
     return Evaluation(
         loss=loss,
         accuracy=None if accuracy is None else _validate_number("accuracy", accuracy, 1),
