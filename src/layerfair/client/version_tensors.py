@@ -31,7 +31,7 @@ logger = logging.getLogger("layerfair.client")
 
 _FORMAT_VERSION = "1"
 # Names the `evaluated` files, so that a deleted one is not taken for a version that was skipped.
-_INDEX_FILE_NAME = "evaluated.json"
+_INDEX_FILE_NAME = "saved-versions.json"
 _MIN_FILE_COUNT, _MAX_FILE_COUNT, _MAX_TOTAL_BYTES = 3, 500, 1 << 30
 
 
