@@ -22,7 +22,7 @@ then seeds 32-37 with the first policy 4. Compare figures only within a row.
 | Trimmed; or winsorized differences | 4.3, 2.2; 4.3, 2.1 | Winsorized |
 | Trimmed; or without the largest absolute differences | 3.1, 2.2; 3.1, 2.6. Liars just inside the limit raised the second distance to 3.0. | Neither |
 | Worst-off by earlier scores, by the current pair, or by both | 4.3, 2.2; 4.1, 2.1; 4.3, 2.2 | Both, so that one report does not decide |
-| Equal weights; or rows capped at the median | 4.4, 2.3; 4.3, 2.2 | Rows |
+| Equal weights; or rows capped at the median | 4.4, 2.3; 4.3, 2.2 | Rows at first, now [equal weights](#equal-weights) |
 | No margin for absence; one complete after 2 candidates; one that grows over 15 | 3.5, 1.2; 2.3, 1.5; 2.7, 1.1 | Over 15 |
 
 - **Noise was the wrong suspect.** No variant of the statistic mattered much. The largest falls were on
@@ -207,3 +207,28 @@ from 25 to 40 rounds after a shift starts. Only in `drift-gradual`, whose data i
 | `wabash-adamw-shift` | -1.7 / -2.6 |
 | `diamonds-shift` | -0.8 / -0.9 |
 | `bookings-shift` | -3.3 / -14.5 |
+
+## Equal weights
+
+Weights by rows [let large members decide](bugs/releases-weight-members-by-rows.md). The table has the change from 0.5.0 to equal weights, with the refusal of over k clear falls and the new
+comparison with the initial version. Figures are points on the release, paired on the unused seeds 44000-44004 of `benchmarks/releases.py`, ± a standard error. No task fell beyond noise.
+The other tasks were not run. Those with equally many validation rows at every member show no effect of the weights.
+
+| Task | Last mean | Last worst 10% | Worst 10% over the run | Its largest fall |
+|---|---|---|---|---|
+| `bookings` | +0.1 ± 0.1 | +0.4 ± 0.4 | +0.7 ± 0.4 | +0.2 ± 0.5 |
+| `clinics` | +0.1 ± 0.7 | +0.4 ± 1.4 | +0.9 ± 1.6 | -0.1 ± 1.5 |
+| `demo` | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |
+| `demo-overfit` | -0.0 ± 0.0 | +0.2 ± 0.2 | -0.0 ± 0.0 | -0.2 ± 0.2 |
+| `demo-overfit/block` | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |
+| `demo-overfit/force` | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |
+| `demo-shift` | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |
+| `flights` | +0.1 ± 0.2 | +0.1 ± 0.2 | -0.7 ± 0.7 | +0.2 ± 2.5 |
+| `fraud` | -0.3 ± 0.2 | -0.9 ± 0.4 | -0.3 ± 0.2 | +0.0 ± 0.0 |
+| `fraud-3-positives` | +0.1 ± 0.2 | +0.5 ± 1.4 | -0.1 ± 1.0 | -1.1 ± 1.5 |
+| `regression` | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |
+| `small` | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |
+| `small-shift` | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |
+| `stops` | +0.1 ± 0.1 | +0.4 ± 0.3 | +0.1 ± 0.2 | +0.2 ± 0.2 |
+| `wages` | -0.1 ± 0.1 | -0.2 ± 0.2 | -0.2 ± 0.2 | -0.9 ± 0.9 |
+| `wages-3-positives` | +0.2 ± 0.2 | +1.1 ± 0.8 | +0.4 ± 0.6 | -0.9 ± 0.6 |

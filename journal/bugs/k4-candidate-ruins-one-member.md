@@ -20,6 +20,10 @@
   that take turns delay each release by that much. The fourth candidate still wins over an honest member. The test of
   liars, which required an immediate win, now requires exactly this delay. Any other claim still delays nothing
   (`test_liars_delay_no_release_unless_a_clear_loss_outweighs_the_gains`).
+- **The member and the operator are told:** A winner lists the members whose own evaluations clearly fell, also if the others' gains outweighed that, until they have regained it.
+  The status, reports and model card show the list. `load_released_model` refuses a listed member unless it passes `allow_worse=True`, which breaks programs that expect every release to load.
+  A false claim affects only the liar's own loader. The candidate itself still wins, so `test_candidate_that_ruins_one_member_never_wins` remains an expected failure.
+  Tests: `test_winner_names_a_harmed_member_until_its_score_is_regained`, `test_member_that_measured_a_clear_fall_loads_the_release_only_on_request`.
 - **Test:** `tests/aggregation/test_release_decisions.py`,
   `test_clear_loss_of_one_member_delays_a_release_whose_reason_states_it` and
   `test_reason_agrees_with_the_unclipped_scores`.

@@ -13,6 +13,9 @@
   - Allowing that mean times the member's priority gives the late member -5.0 ± 3.9, and -37 on one seed. A false loss still gets 25 typical
     norms, and the late member's share of the mean shrinks as members are added.
   - Bounding only a member whose loss is within 20% of the median costs the late member nothing, but does not bound one that has or claims a higher loss.
+- **Failed attempt: the peak only for new members.** A member got it for 100 rounds after its first report. An established member's longest step then fell from 1,000 median norms to 2,
+  and a new member's stayed. But an established member that returns with data the model has not learned needs those steps too. With the late member of `digits-40-join-300` treated as established,
+  the release's worst 10% changed by -21.9 ± 0.8 points (seeds 44000-44004). `demo-join-300` did not change.
 - **`min_updates` is no remedy.** In the test's setting, where the other members repeat their updates, the longest step is 128 typical norms with one other member
   in the round, 261 with nine, and 182 with all 100. The member's norm sets the limit in any round, and more live updates allow up to three times that limit.
 - **Considered, and not built:** long steps for a lone member only after it has attended a round with others. That would pass the test, but one such round would

@@ -12,7 +12,7 @@ from support.browser import (
     sign_in,
 )
 from support.commands import add_credential, run_command
-from support.raw_releases import ReleaseDriver, start_release_cluster
+from support.raw_releases import ReleaseDriver, put_pair, start_release_cluster
 
 from layerfair.archive.release_lookup import RECENT_REPORT_COUNT
 
@@ -23,6 +23,15 @@ expect.set_options(timeout=TIMEOUT_MILLISECONDS)
 def cluster(tmp_path):
     with start_release_cluster(tmp_path) as cluster:
         yield cluster
+
+
+def test_card_names_the_members_for_which_the_release_is_clearly_worse(page, cluster):
+    (driver := ReleaseDriver(cluster)).decide_candidate()
+    notice = driver.open_candidate()
+    for member, accuracy in zip(driver.members, (0.4, 0.8, 0.8), strict=True):
+        assert put_pair(member, notice, accuracy, 0.6).status == 204
+    sign_in(page, cluster.servers[0].url, cluster.admin_kit)
+    expect(page.locator("#release-card")).to_contain_text("earlier release for member-001.")
 
 
 def test_member_sees_the_release_its_own_scores_and_why_a_candidate_lost(page, cluster):

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import subprocess
 import sys
 
@@ -9,10 +10,11 @@ import numpy as np
 import pytest
 from support.cluster import wait_until
 from support.commands import run_command
+from support.raw_releases import ReleaseDriver, put_pair, start_release_cluster
 from support.torch_models import FEATURES, LABELS, Network, adapter, evaluate, nn, torch, train
 
 from layerfair import Client
-from layerfair.client import NoReleaseError
+from layerfair.client import NoReleaseError, WorseReleaseError
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 from layerfair.errors import InvalidModelError
@@ -155,3 +157,25 @@ def test_a_release_of_the_replaced_model_is_named_as_such(tmp_path):
         with pytest.raises(InvalidModelError, match=r"release 1 .* replacement in version 1"):
             adapter.load_released_model(cluster.member_kits["a"], replacement)
         assert adapter.load_released_model(cluster.member_kits["a"], Network()) == 1
+
+
+def test_member_that_measured_a_clear_fall_loads_the_release_only_on_request(tmp_path):
+    weights = {name: tensor.numpy() for name, tensor in nn.Linear(4, 2).state_dict().items()}
+    with start_release_cluster(tmp_path, weights, member_count=4) as cluster:
+        driver, (harmed_kit, other_kit, *_) = ReleaseDriver(cluster), cluster.member_kits.values()
+        driver.decide_candidate()
+        notice = driver.open_candidate()
+        for member, accuracy in zip(driver.members, (0.4, 0.8, 0.8, 0.8), strict=True):
+            assert put_pair(member, notice, accuracy, 0.6).status == 204
+        wait_until(lambda: driver.get_status()["current"]["number"] == 2)
+
+        module = nn.Linear(4, 2)
+        initial_weight = module.weight.clone()
+        with pytest.raises(WorseReleaseError, match="release 2 is clearly worse"):
+            adapter.load_released_model(harmed_kit, module)
+        assert torch.equal(module.weight, initial_weight)
+        assert adapter.load_released_model(harmed_kit, module, allow_worse=True) == 2
+        assert adapter.load_released_model(other_kit, module) == 2
+        for command in (["status"], ["report", "--release"], ["report", "--candidate"]):
+            assert re.search("worse .*member-001\n", run_command(cluster.admin_kit, *command))
+            assert "member-001" not in run_command(other_kit, *command)

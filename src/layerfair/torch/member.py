@@ -1,5 +1,6 @@
 """The member loop for a PyTorch module, and loading of releases and versions for inference."""
 
+import logging
 import math
 import time
 from collections.abc import Callable, Generator, Sequence
@@ -10,7 +11,7 @@ from typing import Any, Self, TypeVar, Unpack
 
 from torch import nn
 
-from layerfair.client import Client, NoReleaseError, Release
+from layerfair.client import Client, NoReleaseError, Release, WorseReleaseError
 from layerfair.client.best_versions import find_state_directory, load_best_version
 from layerfair.client.local_tensors import check_promoted_release, find_release_tensors
 from layerfair.client.member import MemberOptions, get_update_direction, iterate_versions
@@ -26,6 +27,8 @@ from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.lost_tensors import warn_of_lost_tensors
 from layerfair.torch.program import has_program
 from layerfair.torch.state_dict import get_tensors, unwrap_module
+
+logger = logging.getLogger("layerfair.client")
 
 Module = TypeVar("Module", bound=nn.Module)
 
@@ -170,21 +173,23 @@ def load_released_model(
     local_tensors: Sequence[str] = (),
     state_directory: str | PathLike[str] | None = None,
     model_name: str = DEFAULT_MODEL,
+    allow_worse: bool = False,
 ) -> int:
     """Load the current release and return its number, or raise NoReleaseError before the first.
 
     `local_tensors` get the values with which the member loop evaluated the release, or else
-    their latest values.
+    their latest values. Unless `allow_worse`, raise WorseReleaseError if this member's evaluations
+    showed the release to be clearly worse than an earlier one.
     """
     with Client(kit_directory, state_directory=state_directory, model_name=model_name) as client:
         state = ModuleState(model, local_tensors, client.transport.state_directory)
-        release, saved = fetch_release_tensors(client, state, timeout)
+        release, saved = fetch_release_tensors(client, state, timeout, allow_worse)
     _load_for_inference(state, release.published_weights, saved)
     return release.number
 
 
 def fetch_release_tensors(
-    client: Client, state: ModuleState, timeout: float | None
+    client: Client, state: ModuleState, timeout: float | None, allow_worse: bool = True
 ) -> tuple[Release, Weights | None]:
     """Return the current release, and its local tensors unless the latest saved ones apply."""
     get_remaining_seconds = _start_timer(timeout)
@@ -204,10 +209,29 @@ def fetch_release_tensors(
         module, tensors = unwrap_module(state.module), get_tensors(state.module)
         if program and program != release.program and has_program(module, program, tensors):
             raise InvalidModelError(message)
+    _check_own_scores(client, release, allow_worse, get_remaining_seconds())
     if state.local_names:
         check_promoted_release(client, release, get_remaining_seconds())
     saved = find_release_tensors(client, release, state.local_names, get_remaining_seconds())
     return release, saved or _find_reverted_tensors(client, state, None, get_remaining_seconds)
+
+
+def _check_own_scores(
+    client: Client, release: Release, allow_worse: bool, timeout: float | None
+) -> None:
+    report = client.get_release_report(release.number, timeout) or {}
+    if client.transport.kit.member_id not in report.get("harmed_member_ids", ()):
+        return
+    message = (
+        f"by this member's own evaluations, release {release.number} is clearly worse than an "
+        "earlier one"
+    )
+    if not allow_worse:
+        raise WorseReleaseError(
+            f"{message}. Keep the model that you have, get an earlier one with `layerfair release "
+            "export NUMBER`, or pass allow_worse=True"
+        )
+    logger.warning("%s", message)
 
 
 def _describe_replacement(client: Client, release: Release, timeout: float | None) -> str | None:

@@ -1,6 +1,6 @@
 // The card of the current release.
 
-import { createBadge } from "./components.js";
+import { createBadge, listNames } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { capitalizeText, formatAge, formatCount, formatPercent, formatScore } from "./format.js";
 import { RECALL_AT_RATE_PATTERN, SCORE_LABELS, describeMetric } from "./measures.js";
@@ -72,6 +72,11 @@ function describeRelease(status, statusAgeSeconds, restored) {
     [
       createElement("strong", {}, `Release ${number}`),
       ` (version ${version}) is ${formatAge(ageSeconds)} old. ${capitalizeText(reason)}.`,
+      release.harmed_member_ids?.length > 0 && [
+        " It is clearly worse than an earlier release for ",
+        listNames(release.harmed_member_ids),
+        ".",
+      ],
     ],
     describeLineage(version, status),
     (headline || memberId !== null) && [
