@@ -82,3 +82,21 @@
 - **Fix:** Training no longer forgets a group that has sent [references](../long-absence-designs.md). In the first 400 rounds of seed 9009,
   the fall is 0.7 points instead of 16.1. Without references or a worker, only the margin protects the group.
 - **Test:** `test_release_keeps_the_worst_decile_while_groups_are_absent`.
+
+## Falls despite a stand-in (open)
+
+- **Found by:** a tester of fairness traced two runs that lose 24 and 25 points: seed 13504 of `five-percent-drift-430` and `outages-drift-430`.
+- **Cause:** The stand-in is at its norm limit, and the output layer's step opposes it for 300 rounds. The live updates leave that small layer a narrow cone, which history's share cannot turn.
+- **Tried:** Points on the release, paired with the product, on seeds from 44100 of `outages-drift-430`, `abrupt-60` and `varied-drift-150`. The two traced runs now lose 25.6 and 18.9.
+
+  | Rule | The traced runs' loss | Runs | Change of the absent group's loss | Of the present members' mean |
+  |---|---|---|---|---|
+  | Shorten the step of layers that oppose the stand-in, to 5% at a cosine of -0.05, unless they hold most parameters | 16.7, 10.0 | 15 | -0.6 ± 0.3 | -0.05 |
+  | No release of a candidate whose divergence from the targets exceeds 0.05 and the release's | 31.9, 25.0 | 6 | -3.4 | -8.2 |
+
+  The first was not adopted: its mean gain is within two standard errors, a run that lost 15.1 still lost 15.3, and it would let one absent member's reference nearly stop a layer for everybody.
+  The second freezes the release while the present members' labels change, and cost them 18 points in `abrupt-60`.
+- **Kept:** The status no longer presents such members as protected. A member counts as diverged if the latest version's outputs have a correlation under 0.75 with its targets.
+  In 17 runs, the group's mean over ten rounds fell below that in 8 of the 10 that lost over 5 points, and in none of the other 7. Ten of those runs chose the threshold.
+  The divergence itself has the outputs' unit, and was 0.15 in runs that lost 1.8 and 9.5.
+- **Tests:** `test_status_counts_represented_members_whose_targets_the_model_has_left`. `test_release_falls_by_at_most_four_points_in_every_run` is expected to fail.

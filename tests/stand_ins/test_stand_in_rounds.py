@@ -4,6 +4,7 @@ import subprocess
 import sys
 from contextlib import ExitStack
 from pathlib import Path
+from urllib.parse import urlencode
 
 import numpy as np
 import psutil
@@ -21,6 +22,7 @@ from support.stand_ins import (
     PRESENT_IDS,
     Federation,
     check_targets,
+    compute_outputs,
     create_cluster,
     create_model,
     create_rows,
@@ -33,8 +35,10 @@ from support.stand_ins import (
 
 from layerfair import Evaluation
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
-from layerfair.protocol.stand_in_tasks import PROGRAM_METADATA_KEY, UPDATE_PATH
+from layerfair.protocol.stand_in_tasks import PROGRAM_METADATA_KEY, TARGETS_PATH, UPDATE_PATH
 from layerfair.tensors.model_file import map_weights, write_model
+from layerfair.tensors.reference_file import build_reference
+from layerfair.tensors.stand_in_targets import compute_targets, encode_targets
 
 
 def compute_replay_error(federation, reports, stand_in_deltas=()):
@@ -242,3 +246,20 @@ def test_references_targets_and_the_program_survive_a_restore_and_a_move(tmp_pat
             for _ in range(2):
                 run_represented_round(federation, ABSENT_IDS[1:])
             check_targets(federation, release, ABSENT_IDS[1:])
+
+
+def test_status_counts_represented_members_whose_targets_the_model_has_left(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        federation, member_id = Federation(cluster), ABSENT_IDS[0]
+        release, task = federation.run_until_overdue(), federation.get_task()
+        reference = build_reference({"0": create_rows(member_id)}, "logits")
+        targets = compute_targets(
+            member_id, reference, lambda rows: -compute_outputs(release.weights, rows["0"])
+        )
+        query = {"member_id": member_id, "reference_id": task["reference_ids"][member_id]}
+        path = f"{TARGETS_PATH}?{urlencode(query | {'release_digest': release.digest})}"
+        federation.admin.send_change("PUT", path, encode_targets(targets))
+        with run_worker_thread(cluster.admin_kit, create_model()):
+            report = run_represented_round(federation)
+        assert report["stand_in_coverage"]["diverged_member_count"] == 1
+        assert "Training is forgetting 1 of them" in run_command(cluster.admin_kit, "status")

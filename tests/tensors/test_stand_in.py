@@ -186,3 +186,19 @@ def test_column_that_is_constant_for_the_present_members_identifies_the_others()
     for member_id, reference in references.items():
         reference.quantiles["x"][:, 0] = member_id == "absent"
     assert select_members(create_request(references), references) == ["absent"]
+
+
+@pytest.mark.parametrize(
+    ("parameters", "is_diverged"),
+    [
+        (TEACHER, False),
+        (5 * TEACHER, False),
+        (STUDENT, False),
+        (np.roll(TEACHER, 3), True),
+        (0 * TEACHER, True),
+    ],
+    ids=["equal", "confident", "near", "other", "constant"],
+)
+def test_members_diverge_if_the_model_orders_their_rows_differently(parameters, is_diverged):
+    stand_in = compute_update(create_references(2), parameters)
+    assert stand_in.diverged_member_ids == ("absent-0", "absent-1") * is_diverged

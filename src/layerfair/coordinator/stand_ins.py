@@ -87,6 +87,8 @@ async def plan_stand_in_state(
             missing_counts=dict(sorted(Counter(reasons[key] for key in missing_ids).items())),
             step_share=outcome.stand_in.step_share if outcome.stand_in else 0.0,
         )
+        if result and (diverged_ids := (overdue_ids - missing_ids) & {*result.diverged_member_ids}):
+            coverage["diverged_member_count"] = len(diverged_ids)
     # After a round without a step, the status keeps the counts of the last one with a step.
     status_coverage = coverage if plan.rows else get_stand_in_state(snapshot).coverage
     state = StandInState(not next_ids.isdisjoint(references), status_coverage)

@@ -48,6 +48,8 @@ class StandInTracker:
         self.failures: dict[str, str] = {}
         # The overdue members that the last stand-in omitted, because similar members attend.
         self.similar_member_ids: tuple[str, ...] = ()
+        # The members of the last stand-in whose targets the version has left nevertheless.
+        self.diverged_member_ids: tuple[str, ...] = ()
 
     def submit_rows(
         self, member_id: str, rows: Mapping[str, NDArray[Any]], output_kind: OutputKind = "logits"
@@ -72,7 +74,7 @@ class StandInTracker:
     ) -> StandIn | None:
         """Return the stand-in for `weights`, which are those of `state.version`."""
         request = request_stand_in(settings, state)
-        self.failures = {}
+        self.failures, self.diverged_member_ids = {}, ()
         overdue_ids = self.references.keys() & request.overdue_weights.keys()
         member_ids = select_members(request, self.references) if overdue_ids else []
         self.similar_member_ids = tuple(sorted(overdue_ids.difference(member_ids)))
@@ -92,6 +94,7 @@ class StandInTracker:
         forward = partial(self.forward, copy_weights(weights))
         stand_in = compute_stand_in(request, self.references, self.targets, forward)
         self.failures |= stand_in.failures
+        self.diverged_member_ids = stand_in.diverged_member_ids
         return stand_in if stand_in.summary.member_ids else None
 
     def drop_references(

@@ -1,6 +1,6 @@
 """Which overdue members a round's stand-in update represented, and why the others had none."""
 
-from typing import Literal
+from typing import Literal, NotRequired
 
 from typing_extensions import TypedDict  # pydantic needs this one before Python 3.12.
 
@@ -34,19 +34,26 @@ class StandInCoverage(TypedDict):
     """The members that were overdue in a round, and how many had a stand-in.
 
     `missing_counts` counts the others by reason. `step_share` is the stand-in's largest share of a
-    layer's step, and is part of that layer's `history_share`.
+    layer's step, and is part of that layer's `history_share`. `diverged_member_count` counts the
+    represented members that training is forgetting nevertheless, and is omitted if it is 0.
     """
 
     overdue_member_count: int
     represented_member_count: int
     missing_counts: dict[MissingReason, int]
     step_share: float
+    diverged_member_count: NotRequired[int]
 
 
 def describe_coverage(coverage: StandInCoverage) -> str:
     """Return a sentence, and an indented line for each reason."""
     members = format_count(coverage["overdue_member_count"], "overdue member")
     lines = [f"A stand-in represented {coverage['represented_member_count']} of {members}."]
+    if count := coverage.get("diverged_member_count"):
+        lines.append(
+            f"  Training is forgetting {count} of them nevertheless: the latest version's outputs "
+            "no longer follow their targets."
+        )
     lines += [
         f"  {count} not protected by one: {MISSING_REASON_DESCRIPTIONS.get(reason, reason)}."
         for reason, count in coverage["missing_counts"].items()

@@ -49,6 +49,8 @@ class StandInResult:
     """The overdue members that get no stand-in, because similar members attend."""
     failed_member_ids: tuple[str, ...] = ()
     """The overdue members whose reference the worker could not read or run the model on."""
+    diverged_member_ids: tuple[str, ...] = ()
+    """The members of `summary` for which the version's outputs no longer follow the targets."""
 
 
 def decode_program_fields(text: str) -> Any:

@@ -34,6 +34,9 @@ Forward = Callable[[Inputs], tuple[NDArray[Any], Backward]]
 _MAX_LENGTH_RATIO = 2.0
 # The row's length in Polyak steps. It has only a small weight in the aggregator's mean.
 _POLYAK_STEP_COUNT = 4.0
+# Of a member's outputs with its targets. Below it, absent groups lost several points of accuracy.
+# Measurements: journal/bugs/long-absence-release-falls.md.
+_MIN_CORRELATION = 0.75
 
 
 @dataclass(frozen=True)
@@ -46,6 +49,8 @@ class StandIn:
     failures: dict[str, str] = field(default_factory=dict)
     # As in `MemberUpdate`: a replay passes "float32" for a delta that was rounded already.
     encoding: Encoding | None = None
+    # Those of `summary.member_ids` whose targets the version has left despite earlier stand-ins.
+    diverged_member_ids: tuple[str, ...] = ()
 
 
 def compute_missing_targets(
@@ -75,15 +80,16 @@ def compute_stand_in(
     so an iterator can end it by the time. Memory holds two gradients at a time.
     """
 
-    def differentiate(member_id: str) -> tuple[float, Gradients]:
+    def differentiate(member_id: str) -> tuple[float, float, Gradients]:
         reference, seed = references[member_id], compute_row_seed(member_id)
         return _differentiate(reference, targets[member_id], seed, request.version, forward)
 
     measurements: dict[str, tuple[float, float]] = {}
+    correlations: dict[str, float] = {}
     failures: dict[str, str] = {}
     for member_id in targets if member_ids is None else member_ids:
         with _record_failure(failures, member_id):
-            divergence, gradients = differentiate(member_id)
+            divergence, correlations[member_id], gradients = differentiate(member_id)
             if not math.isfinite(divergence + (norm := _compute_norm(gradients))):
                 raise ValueError(f"the divergence is {divergence} and its gradient's norm {norm}")
             measurements[member_id] = divergence, norm
@@ -101,7 +107,7 @@ def compute_stand_in(
     weights /= weights.sum() or 1.0
     delta: Gradients = {}
     for member_id, weight in zip(measurements, weights.tolist(), strict=True):
-        _, gradients = differentiate(member_id)
+        *_, gradients = differentiate(member_id)
         for name, gradient in gradients.items():
             delta[name] = delta.get(name, 0) + np.float32(weight) * gradient
     divergence = float(weights @ (lengths * norms))
@@ -112,7 +118,8 @@ def compute_stand_in(
             name: (values.astype(np.float64) * (-length / norm)).astype(np.float32)
             for name, values in delta.items()
         }
-    return StandIn(summary, delta, failures)
+    diverged_ids = tuple(key for key in measurements if correlations[key] < _MIN_CORRELATION)
+    return StandIn(summary, delta, failures, diverged_member_ids=diverged_ids)
 
 
 def compute_divergence(
@@ -145,7 +152,8 @@ def _record_failure(failures: dict[str, str], member_id: str) -> Iterator[None]:
 
 def _differentiate(
     reference: Reference, targets: Targets, seed: int, version: int, forward: Forward
-) -> tuple[float, Gradients]:
+) -> tuple[float, float, Gradients]:
+    """Return the divergence, the outputs' correlation with the targets, and the gradients."""
     # A classifier may return probabilities, which are compared as values.
     output_kind = "values" if targets.min() >= 0 and targets.max() <= 1 else reference.output_kind
     hashes = hash_counters(seed, version * MIN_ROW_COUNT + np.arange(MIN_ROW_COUNT))
@@ -156,8 +164,21 @@ def _differentiate(
         if outputs.shape != targets.shape:
             raise ValueError(f"expected outputs of shape {targets.shape}, received {outputs.shape}")
         divergence, gradient = compute_divergence(outputs, targets, output_kind)
-        gradients = backward(gradient).items()
-        return divergence, {name: np.asarray(values, np.float32) for name, values in gradients}
+        gradients = {
+            name: np.asarray(item, np.float32) for name, item in backward(gradient).items()
+        }
+        return divergence, _compute_correlation(outputs, targets, output_kind), gradients
+
+
+def _compute_correlation(outputs: NDArray[Any], targets: Targets, output_kind: OutputKind) -> float:
+    """Unlike the divergence, this has no unit, and ignores a growing confidence."""
+    arrays = np.array([outputs, targets], np.float64)
+    if output_kind == "logits" and outputs.ndim > 1 and outputs.shape[-1] > 1:
+        arrays -= arrays.mean(axis=-1, keepdims=True)
+    student, teacher = (arrays - arrays.mean(axis=1, keepdims=True)).reshape(2, -1)
+    if not teacher.any():  # Constant targets order no rows.
+        return 1.0
+    return float(student @ teacher / (np.linalg.norm(student) * np.linalg.norm(teacher) or 1))
 
 
 def _compute_log_softmax(logits: NDArray[np.float64]) -> NDArray[np.float64]:

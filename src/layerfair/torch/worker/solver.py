@@ -131,6 +131,7 @@ class TaskSolver:
             task.revocation_token,
             tuple(sorted((overdue_ids & self._references.keys()).difference(self._selected_ids))),
             tuple(sorted((overdue_ids - self._references.keys()) | failures.keys())),
+            stand_in.diverged_member_ids,
         )
         if not stand_in.summary.member_ids:
             return result, b""

@@ -44,6 +44,9 @@ function renderDeploymentNotice({ move, lost_rounds: lostRounds, stand_in_covera
     lostRounds.length > 0 &&
       `Reports of rounds ${lostRounds.map(formatRange).join(", ")} are lost: disks were damaged.`,
     ...describeMissingStandIns(coverage),
+    coverage?.diverged_member_count > 0 &&
+      `Training is forgetting ${formatCount(coverage.diverged_member_count, "overdue member")} ` +
+        "despite a stand-in.",
   ].filter(Boolean);
   getElement("deployment-notice").hidden = paragraphs.length === 0;
   updateChildren(
