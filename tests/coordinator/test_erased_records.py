@@ -141,3 +141,11 @@ def test_cache_key_of_the_index_changes_with_an_erasure_although_its_inode_does_
     with index._open_transaction("IMMEDIATE") as connection:
         connection.execute("PRAGMA application_id = 2")
     assert index.get_generation() != generation
+
+
+def test_escaped_spelling_of_an_id_is_rewritten():
+    entry = replace(create_tied_round(0).evaluations[0], member_id="Cr\u00e9dit Nord")
+    key = keys.build_key(keys.EVALUATIONS, 5, entry.member_id)
+    snapshot = build_snapshot({key: json.dumps(json.loads(encode_json(entry))).encode()})
+    (transaction,) = plan_rewrite(snapshot, keys.EVALUATIONS, {entry.member_id: "erased"})
+    assert list(transaction.puts) == [keys.build_key(keys.EVALUATIONS, 5, "erased")]

@@ -1,5 +1,6 @@
 """Find and replace erased members' IDs in a model's records and archives, with no I/O."""
 
+import json
 import zlib
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
@@ -52,8 +53,10 @@ def _rewrite_record(
     content: bytes, record_type: Any, pseudonyms: Mapping[str, str], field_name: str = ""
 ) -> Any:
     """Return the changed record, or None if `content` names none of the members."""
-    spellings = (to_json(text)[1:-1] for key in pseudonyms for text in (key, repr(key)))
-    if not any(spelling in content for spelling in spellings):
+    texts = [text for key in pseudonyms for text in (key, repr(key))]
+    # A restore writes some records with escapes for the characters outside ASCII.
+    spellings = {*map(to_json, texts), *(json.dumps(text).encode() for text in texts)}
+    if not any(spelling[1:-1] in content for spelling in spellings):
         return None
     record = decode_json(record_type, content)
     rewritten = replace_member_ids(_fix_tie_order(record, pseudonyms), pseudonyms, field_name)
