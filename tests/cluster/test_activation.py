@@ -110,7 +110,7 @@ def test_signature_activates_only_the_process_that_it_names(tmp_path):
         wait_until(cluster.servers[0].is_ready)
 
 
-@pytest.mark.parametrize("release", COMMIT_BY_RELEASE)
+@pytest.mark.parametrize("release", [name for name in COMMIT_BY_RELEASE if name < "0.5.0"])
 def test_unused_directory_of_an_earlier_release_is_activated(tmp_path, monkeypatch, release):
     write_model(create_small_weights(), path := tmp_path / "initial.safetensors")
     reservations = reserve_free_blocks(3 if release == "0.1.0" else 1)

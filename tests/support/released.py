@@ -17,7 +17,13 @@ from layerfair.metadata.checksums import add_checksum
 from layerfair.supervisor.disk_proof import PositionCopies
 
 REPOSITORY = Path(__file__).parents[2]
-COMMIT_BY_RELEASE = {"0.1.0": "44ed8d9", "0.2.0": "328eec1", "0.3.0": "ce98c64", "0.4.0": "cd14299"}
+COMMIT_BY_RELEASE = {
+    "0.1.0": "44ed8d9",
+    "0.2.0": "328eec1",
+    "0.3.0": "ce98c64",
+    "0.4.0": "cd14299",
+    "0.5.0": "e91ea723",
+}
 # The only checksummed metadata values that contain a port.
 _MACHINE_RECORD = re.compile(rb'(?s)\xfc\xfd\xfe\xfb.{8}(\{"url":"([^"]*)"[^}]*\})')
 _VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
@@ -68,6 +74,9 @@ def open_released_cluster(release, directory, server_count):
             path.write_bytes(content)
     for config in deployment.load_server_configs():  # An earlier run may have used this path.
         PositionCopies(config).memory_path.unlink(missing_ok=True)
+        # These describe the database's inode and content, which the new ports have changed.
+        for name in ("provenance-v1.json", "content-digest-v1.json"):
+            (config.metadata_directory / name).unlink(missing_ok=True)
     expected = json.loads((directory / "expected.json").read_bytes())
     return LocalCluster(deployment, reservations.values()), expected
 

@@ -29,8 +29,8 @@ def test_upgraded_deployment_makes_releases(release, tmp_path):
     with open_released_cluster(release, tmp_path, 1)[0] as cluster:
         driver = resume_training(cluster)
         assert not driver.get_status()["is_stalled"]
-        # The data of 0.4.0 has an open candidate, which the upgrade keeps.
-        expected_version = LAST_VERSION if release == "0.4.0" else LAST_VERSION + 1
+        # From 0.4.0 on, the data has an open candidate, which the upgrade keeps.
+        expected_version = LAST_VERSION if release >= "0.4.0" else LAST_VERSION + 1
         assert driver.decide_candidate()["version"] == expected_version
         first = driver.fetch_release()
         assert driver.decide_candidate()["digest"] == driver.fetch_release(first).digest

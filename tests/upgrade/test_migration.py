@@ -1,6 +1,5 @@
 """The migration survives a kill, and locks out the servers of earlier releases."""
 
-import re
 from contextlib import ExitStack, closing, suppress
 
 import pytest
@@ -16,7 +15,13 @@ MISMATCH_BY_RELEASE = {
     "0.2.0": "the requesting server has format_version 5; expected 2",
     "0.3.0": "the requesting server has format_version 5; expected 2 or 3",
     "0.4.0": "the requesting server has format_version 5; expected 2, 3 or 4",
+    "0.5.0": "the policy version is",
 }
+
+
+def get_refusal(release):
+    """Return what a released server logs about migrated data."""
+    return "for the deployment" if release == "0.5.0" else "has format_version 5; expected"
 
 
 def check_server_is_locked_out(release, cluster, server_index):
@@ -54,7 +59,7 @@ def test_released_single_server_refuses_migrated_data(release, tmp_path, release
         (server,) = cluster.servers
         server.stop()
         server.start(release_environment)
-        wait_until(lambda: "has format_version 5; expected" in server.log_path.read_text())
+        wait_until(lambda: get_refusal(release) in server.log_path.read_text())
         assert not server.is_ready()
         check_server_is_locked_out(release, cluster, 0)
 
@@ -101,7 +106,7 @@ def test_servers_are_upgraded_one_at_a_time(release, tmp_path, release_environme
         last.stop()
         last.start(release_environment)
         wait_until(lambda: not last.is_running())
-        assert re.search(r"has format_version \d; expected", last.log_path.read_text())
+        assert get_refusal(release) in last.log_path.read_text()
 
 
 def test_data_of_the_first_release_opens_after_a_migration_by_the_second(tmp_path):

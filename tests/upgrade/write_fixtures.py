@@ -1,4 +1,4 @@
-"""Write the archives in `fixtures/RELEASE/` with the code of a release from 0.1.0 to 0.4.0.
+"""Write the archives in `fixtures/RELEASE/` with the code of a release from 0.1.0 to 0.5.0.
 
     git archive COMMIT src | tar -x -C DIRECTORY    # `support/released.py` lists the commits.
     PYTHONPATH=DIRECTORY/src python tests/upgrade/write_fixtures.py RELEASE
