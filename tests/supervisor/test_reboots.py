@@ -1,14 +1,17 @@
 """A reboot or power loss while a minority of servers is absent."""
 
+import asyncio
 import os
 import re
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+import psutil
 import pytest
-from support.cluster import copy_deployment, start_cluster
+from support.cluster import copy_deployment, edit_file, start_cluster
 from support.commands import run_command
 from support.injection import wait_until_healthy
 from support.metadata_cluster import (
@@ -28,6 +31,7 @@ from support.volumes import mount_shared_memory
 
 from layerfair.cluster.local import LocalServer
 from layerfair.cluster.maintenance import replace_machine
+from layerfair.config import CONFIG_FILE_NAME
 from layerfair.supervisor.activation import create_metadata
 from layerfair.supervisor.clean_stop import is_confirmed_by_witnesses
 from layerfair.supervisor.disk import CleanStop, DiskRecord, Position, save_record
@@ -35,6 +39,7 @@ from layerfair.supervisor.disk_proof import PositionCopies
 from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.peers import PeerReport
 from layerfair.supervisor.raft_log import read_log_end
+from layerfair.supervisor.service import PEER_POLL_INTERVAL_SECONDS
 from layerfair.supervisor.session_tokens import TokenIssuer, create_session
 
 
@@ -176,6 +181,83 @@ async def test_witness_is_not_needed_after_the_absent_server_has_returned(start_
     await wait_until_recorded(c, [c])  # It has then compared its database with the witness's.
     b.kill()
     await start_servers([a])
+
+
+KEEP_FROZEN_ETCD = """
+import asyncio, runpy, sys
+from layerfair.supervisor import etcd_process
+etcd_process._kill_when_frozen = lambda process: asyncio.Event().wait()
+sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
+"""
+STALL_START = """
+import asyncio, runpy, sys
+from layerfair.supervisor import disk_check, service
+
+async def stall(*arguments):
+    print("the start has stalled", flush=True)
+    await asyncio.Event().wait()
+
+{function} = stall
+sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
+"""
+
+
+@pytest.mark.parametrize("first_stop", ["reboot", "restart", "kill"])
+@pytest.mark.parametrize(
+    "function", ["disk_check._probe_and_decide", "service._Supervisor._monitor_process"]
+)
+async def test_stop_during_a_start_has_witnesses(start_metadata_cluster, function, first_stop):
+    a, b, c = (await start_metadata_cluster(3)).servers
+    c.kill()
+    a.kill() if first_stop == "kill" else a.stop()
+    if first_stop == "reboot":
+        delete_position_copies(a)
+    a.command[1:2] = ["-c", STALL_START.format(function=function)]
+    a.start()
+    await wait_for_log(a, "the start has stalled")
+    a.stop()
+    PositionCopies(a.config).memory_path.unlink(missing_ok=True)
+    use_metadata_server(a)
+    a.start()
+    assert [await read_value(server) for server in (a, b)] == [b"1"] * 2
+
+
+async def test_voter_without_a_quorum_is_no_spare_and_revokes_no_token(start_metadata_cluster):
+    *_, absent, stalled = servers = (await start_metadata_cluster(5)).servers
+    absent.kill()
+    stalled.stop()
+    stalled.command[1:2] = ["-c", KEEP_FROZEN_ETCD]
+    await start_servers([stalled])
+    await wait_until_recorded(stalled, [stalled])
+    psutil.Process(stalled.pid).children()[0].suspend()
+    servers[0].stop()
+    assert len(read_record(servers[0]).latest_stop.tokens) == 2
+    await asyncio.sleep(PEER_POLL_INTERVAL_SECONDS + 1)  # Every peer then contacts the witnesses.
+    delete_position_copies(servers[0])
+    await start_servers(servers[:1])
+
+
+async def test_voter_that_the_witness_cannot_reach_revokes_no_token(start_metadata_cluster):
+    a, b, _ = (await start_metadata_cluster(3)).servers
+    with ExitStack() as stack:
+        (closed_socket := stack.enter_context(socket.socket())).bind(("127.0.0.1", 0))
+
+        def use_closed_port(document):
+            document["servers"][2]["supervisor_port"] = closed_socket.getsockname()[1]
+
+        for server in (a, b):
+            stack.enter_context(
+                edit_file(server.config.directory / CONFIG_FILE_NAME, use_closed_port)
+            )
+            server.kill()
+            await start_servers([server])
+        await wait_until_recorded(a, [a])
+        a.stop()
+        await asyncio.sleep(
+            PEER_POLL_INTERVAL_SECONDS + 1
+        )  # The third server contacts the witness.
+        delete_position_copies(a)
+        await start_servers([a])
 
 
 async def test_stop_beside_a_majority_needs_no_witness(start_metadata_cluster):

@@ -16,6 +16,8 @@ BOUNDS = [
     Bounds(5, "write outage", is_symmetry_assumed=True),
     Bounds(3, "stop partition write outage partition", is_symmetry_assumed=True),
     Bounds(3, "stop loss partition write loss partition"),
+    Bounds(3, "stop partition stop partition write loss"),
+    Bounds(3, "write outage stop partition", is_symmetry_assumed=True),
     Bounds(5, "stop loss partition write loss", is_symmetry_assumed=True),
 ]
 if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md has their durations.
@@ -26,6 +28,9 @@ if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md h
         Bounds(3, "outage write read outage confirm partition", is_symmetry_assumed=True),
         Bounds(3, "any any any any", is_symmetry_assumed=True),
         Bounds(3, "write stop outage partition"),
+        Bounds(3, "write outage confirm stop partition"),
+        Bounds(3, "write stop outage stop partition", is_symmetry_assumed=True),
+        Bounds(3, "stop partition stop partition write outage", is_symmetry_assumed=True),
         Bounds(3, "stop partition write outage partition"),
         Bounds(3, "stop outage confirm partition write outage", is_symmetry_assumed=True),
         Bounds(5, "stop loss partition write loss partition", is_symmetry_assumed=True),
@@ -109,6 +114,19 @@ def test_witnessed_disk_that_skips_the_waits_of_a_confirmed_one_loses_a_write(mo
         start_model, "check_disk", lambda *arguments: (check_disk(*arguments)[0], False)
     )
     assert find_lost_write(3, "write stop outage partition", is_symmetry_assumed=True)
+
+
+@pytest.mark.parametrize(
+    ("may_record_stop", "schedule"),
+    [
+        (lambda *arguments: True, "write outage stop partition"),
+        (lambda has_started, is_proven, *_: is_proven, "write outage confirm stop"),
+    ],
+    ids=["unproven", "confirmed"],
+)
+def test_stop_that_proves_a_waiting_disk_loses_a_write(monkeypatch, may_record_stop, schedule):
+    monkeypatch.setattr(clean_stop, "may_record_stop", may_record_stop)
+    assert find_lost_write(3, schedule, is_symmetry_assumed=True)
 
 
 @pytest.mark.parametrize("server_count", [3, 4, 5])

@@ -372,8 +372,17 @@ class StartModel:
 
     def iterate_stops(self, state):
         for index, server in enumerate(state.servers):
-            if not server.has_reached_quorum:
+            if server.has_fault or server.stalled_result:
                 continue
+            # Without the file in /dev/shm, only a confirmation can have proven a waiting disk.
+            is_confirmed = server.is_confirmed or not server.memory_entry
+            is_proven, has_witnesses = bool(server.is_proven), bool(server.witness_names)
+            if not clean_stop.may_record_stop(
+                server.is_running, is_proven, is_confirmed, has_witnesses
+            ):
+                yield from self.iterate_renewals(state, index)
+                continue
+            # With cut links, even a majority of visible peers may commit nothing.
             for visible_indexes in list_subsets(self.list_peer_indexes(index), 0):
                 reports = [build_report(other, state.servers[other]) for other in visible_indexes]
                 if names := frozenset(clean_stop.select_witness_tokens(len(self.indexes), reports)):
@@ -383,6 +392,17 @@ class StartModel:
                     stopped = rebooted.update(memory_entry=entry, is_stop_recorded=True)
                     for kind, item in (("stop", stopped), ("stop and reboot", rebooted)):
                         yield (kind, index, visible_indexes), state.restart_server(index, item)
+
+    def iterate_renewals(self, state, index):
+        """The counterpart of `clean_stop._renew_tokens`, followed by a restart or a reboot."""
+        server = state.servers[index]
+        names = server.witness_names
+        if names and server.contacted_names == names and not server.is_running:
+            copy = REBOOTED_SERVER.update(log=server.log, witness_names=names)
+            renewed = server.update(stopped_copy=copy, uncontacted_names=names)
+            for kind, item in self.list_restarts(renewed):
+                if kind in ("kill", "reboot"):
+                    yield (f"renew and {kind}", index), state.restart_server(index, item)
 
     def list_peer_indexes(self, index):
         return tuple(other for other in self.indexes if other != index)

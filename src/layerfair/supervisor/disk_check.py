@@ -72,6 +72,8 @@ async def _check_files(
     # `--accept-rollback` reads this fault from the record.
     await disk.save_fault(disk.copies.find_log_rollback(record, log_end))
     is_behind = disk.copies.is_behind_last_start(disk.last_entry)
+    if stop := record.latest_stop:  # It has replaced the copy in memory.
+        is_behind |= disk.last_entry < stop.last_entry
     return None, is_behind or await asyncio.to_thread(log_end.is_damaged)
 
 
@@ -106,6 +108,7 @@ async def _update_disk_state(
         is_confirmed = disk.copies.is_confirmed(record)
         if not (disk.is_proven or is_log_suspect):
             disk.is_proven = is_confirmed = _is_confirmed_without_operator(config, disk, reports)
+        disk.is_confirmed = is_confirmed
         if not disk.is_proven or is_confirmed:
             disk.marked_peer_names = await asyncio.to_thread(
                 save_unproven_peers, config, record, reports

@@ -18,6 +18,10 @@ class LocalDisk:
         self.record = load_record(config)
         self.is_proven: bool | None = None
         """Whether the disk is known to be the one that this server wrote last, once checked."""
+        self.is_confirmed = False
+        """The proof is that of an operator or of witnesses. See `DiskState`."""
+        self.has_started = False
+        """The latest check has ended, and let etcd start."""
         self.last_entry = (0, 0)
         """The term and index at which the Raft log ended in the latest check."""
         self.database_damage: str | None = None
@@ -29,6 +33,7 @@ class LocalDisk:
 
     def reload_record(self) -> None:
         """A fault is kept, since it may not be stored."""
+        self.has_started = False
         if self.record is None or self.record.fault is None:
             self.record, self.is_proven = load_record(self._config), None
 

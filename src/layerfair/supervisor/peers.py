@@ -46,6 +46,7 @@ from layerfair.tls.contexts import (
 from layerfair.tls.revocation import extend_revocation_list
 
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
+_NESTED_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=0.8)  # The peer waits for its reply.
 HASH_TIMEOUT = aiohttp.ClientTimeout(total=600, connect=1.5)
 _PROBE_INTERVAL_SECONDS = 1.0
 _EMPTY_REPORT_LIFETIME_SECONDS = 5.0
@@ -76,7 +77,7 @@ class _PeerMessage(BaseModel):
     witness_names: tuple[str, ...] = ()
     """Those of the sender's clean stop, if it is stopping."""
     has_voted: bool = False
-    """The sender's running etcd member is a voter, and has reached a quorum."""
+    """The sender's running etcd member is a voter, has reached a quorum, and has a leader."""
 
 
 class PeerReport(_PeerMessage):
@@ -175,12 +176,14 @@ async def serve_report(
         # After the loss of its disk, this server may know no current address to ask.
         with suppress(OSError, ConfigurationError):  # The next `fetch_reports` raises the latter.
             peers.learn_addresses(message.replaced_addresses)
+        # Without its witnesses, a stopped server needs the report of the voter that replaces it.
+        name = message.session.server_name if message.session and message.has_voted else None
+        if name and token_issuer.list_replaced_names(name) and await peers.is_reachable(name):
+            peers.revoked_tokens.update(token_issuer.revoke_tokens(name))
         report = get_report()
         report.generation = config.address.generation
         if session := message.session:
             report.session_tokens = token_issuer.issue_tokens(session, message.witness_names)
-            if message.has_voted:
-                peers.revoked_tokens.update(token_issuer.revoke_tokens(session.server_name))
         report.revoked_tokens = frozenset(peers.revoked_tokens)
         return web.json_response(text=report.model_dump_json())
 
@@ -299,6 +302,15 @@ class Peers:
         servers = (server for server in self.servers if server.name in names)
         replies = await gather_or_cancel(map(self._fetch_report, servers))
         return {report.server_name: report for report in replies if report is not None}
+
+    async def is_reachable(self, name: str) -> bool:
+        """The request has no session, so it causes no such request in return."""
+        with suppress(aiohttp.ClientError, OSError):
+            for server in (server for server in self.servers if server.name == name):
+                url = format_url(server.host, server.supervisor_port)
+                async with self._session.get(url, timeout=_NESTED_REQUEST_TIMEOUT):
+                    return True
+        return False
 
     def _list_newer_hints(self) -> list[ServerAddress]:
         return [

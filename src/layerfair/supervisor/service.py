@@ -111,6 +111,7 @@ class _Supervisor:
         self._log_recorder: LogRecorder | None = None  # Likewise.
         self._quota: QuotaMaintainer | None = None  # Of the latest run of etcd.
         self._quota_stop_count = 0
+        self._has_leader = False
         self._damage_report_count = 0
         self._damage: str | None = None  # Found by a scrub. The member's votes are still valid.
         self._has_served_damage = False
@@ -119,7 +120,8 @@ class _Supervisor:
 
     def _has_voted(self) -> bool:
         record, scrubber = self._disk.record, self._scrubber
-        return bool(record and record.is_voter and scrubber and scrubber.has_reached_quorum)
+        has_quorum = self._has_leader and scrubber is not None and scrubber.has_reached_quorum
+        return has_quorum and record is not None and record.is_voter
 
     def get_report(self) -> PeerReport:
         is_malformed = True if self._damage == CORRUPTION or self._disk.database_damage else None
@@ -159,6 +161,16 @@ class _Supervisor:
             raise UnavailableError("the etcd database is an unverified copy")
 
     async def run(self) -> NoReturn:
+        try:
+            await self._restart_member_forever()
+        except asyncio.CancelledError:
+            try:
+                await save_clean_stop(self._config, self._disk, self._peers)
+            except (OSError, ConfigurationError) as error:
+                logger.warning("cannot record the clean stop: %s", error)
+            raise
+
+    async def _restart_member_forever(self) -> NoReturn:
         restart_count = 0
         while True:
             start_time = time.monotonic()
@@ -199,6 +211,7 @@ class _Supervisor:
         check_cluster_version(version, None if fault else read_disk_version(config), peer_versions)
         self._has_promotion_timed_out = False
         self._peers.session = create_session(address.name)  # The witnesses confirm only one start.
+        self._disk.has_started = True
 
         record = self._disk.record
         if record is None or fault is not None:
@@ -229,16 +242,8 @@ class _Supervisor:
             await asyncio.to_thread(retain_database, config, provenance.read_inode())
         if fault is None:
             await repair_keys_before_snapshot(config, self._peers, self._disk.last_entry[1])
-        try:
-            async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
-                await self._monitor_process(etcd.child, record, provenance)
-        except asyncio.CancelledError:
-            if self._disk.record and self._disk.record.position > record.position:
-                try:
-                    await save_clean_stop(config, self._disk, self._peers)
-                except (OSError, ConfigurationError) as error:
-                    logger.warning("cannot record the clean stop: %s", error)
-            raise
+        async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
+            await self._monitor_process(etcd.child, record, provenance)
         is_damaged = etcd.has_reported_damage and not await asyncio.to_thread(_is_disk_full, config)
         self._damage_report_count = self._damage_report_count + 1 if is_damaged else 0
         logger.warning(
@@ -267,6 +272,7 @@ class _Supervisor:
             asyncio.create_task(self._scrub_files(scrubber)),
             asyncio.create_task(self._quota.run()),
             asyncio.create_task(self._poll_peers()),
+            asyncio.create_task(self._poll_leader(store)),
             asyncio.create_task(self._announce_through_peers(record, scrubber)),
             asyncio.create_task(self._protect_old_values(store, scrubber)),
             asyncio.create_task(self._disconnect_revoked_machines(process)),
@@ -303,6 +309,14 @@ class _Supervisor:
                 for report in (await self._peers.fetch_reports()).values():
                     if report.dissenter_names:  # It may differ from this database, or be its copy.
                         self._condition.is_comparison_due = True
+
+    async def _poll_leader(self, store: EtcdStore) -> NoReturn:
+        while True:
+            try:
+                self._has_leader = "leader" in await store.gateway.read_status()
+            except UnavailableError:
+                self._has_leader = False
+            await sleep_until_tick(RECORD_INTERVAL_SECONDS)
 
     async def _announce_through_peers(self, record: DiskRecord, scrubber: Scrubber) -> None:
         """The local member may first need a snapshot, which the leader sends to its old URL.

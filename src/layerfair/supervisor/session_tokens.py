@@ -42,11 +42,15 @@ class TokenIssuer:
             self._sessions[session.server_name] = session, tokens
         return tokens
 
-    def revoke_tokens(self, voter_name: str) -> list[str]:
-        """Return the tokens of the stopped peers that `voter_name` replaces in the majority."""
-        names = [
+    def list_replaced_names(self, voter_name: str) -> list[str]:
+        """Return the stopped peers that `voter_name` replaces in the majority."""
+        return [
             name
             for name, witness_names in self._witness_names.items()
             if witness_names and voter_name not in (name, *witness_names) and name in self._sessions
         ]
+
+    def revoke_tokens(self, voter_name: str) -> list[str]:
+        """Return the tokens of `list_replaced_names`."""
+        names = self.list_replaced_names(voter_name)
         return [token for name in names if (token := self._sessions.pop(name)[1].current)]
