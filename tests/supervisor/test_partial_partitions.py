@@ -9,7 +9,6 @@ from functools import partial
 import pytest
 from aiohttp import web
 from support.cluster import edit_file, start_cluster
-from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import (
     connect_to_member,
     read_member_id,
@@ -112,7 +111,6 @@ async def test_damaged_voter_runs_until_a_peers_disk_resumes(start_metadata_clus
     await wait_for_log(a, "promoted to voter")
 
 
-@mark_known_issue("a starting etcd could take its old ID from the member that is cut off")
 async def test_server_rejoins_despite_a_peer_with_an_old_member_list(start_metadata_cluster):
     async def send_old_members(request):
         if request.path != "/members":
@@ -121,7 +119,7 @@ async def test_server_rejoins_despite_a_peer_with_an_old_member_list(start_metad
 
     async def has_rejoined():
         log = empty.log_path.read_text()
-        check_promise(log.count("AddLearner") < 3, "each new member is removed again")
+        assert log.count("AddLearner") < 3, "each new member is removed again"
         return "promoted to voter" in log
 
     *_, empty, isolated = (await start_metadata_cluster(5)).servers

@@ -1,14 +1,13 @@
-"""A rejoin survives a peer without a member list, and a local etcd that stops answering."""
+"""A rejoin survives a member without a name, and a local etcd that stops answering."""
 
 import asyncio
 import sys
 
 import psutil
-from aiohttp import web
 from support.cluster import wait_until
+from support.etcd_versions import parametrize_etcd
 from support.metadata_cluster import (
-    create_metadata_cluster,
-    destroy_cluster,
+    connect_to_member,
     read_member_id,
     read_membership,
     read_record,
@@ -17,9 +16,7 @@ from support.metadata_cluster import (
     write_value,
 )
 
-from layerfair.cluster.ports import listen_on_port
-from layerfair.supervisor.peers import Peers
-from layerfair.tls.contexts import create_peer_server_context
+from layerfair.supervisor.etcd_process import has_raft_log
 
 RUN_WITH_SHORT_PROMOTION_TIMEOUT = """
 import runpy, sys
@@ -30,25 +27,22 @@ runpy.run_path(sys.argv[0], run_name="__main__")
 """
 
 
-async def test_peer_with_a_null_member_list_has_not_listed_the_learner(tmp_path):
-    async def send_null(_):
-        return web.Response(text="null", content_type="application/json")
-
-    cluster = create_metadata_cluster(tmp_path, 3)
-    own_config, peer_config = (server.config for server in cluster.servers[:2])
-    peers, runner = Peers(own_config), web.ServerRunner(web.Server(send_null))
-    try:
-        await runner.setup()
-        listener = listen_on_port(peer_config.listen_host, peer_config.address.etcd_peer_port)
-        context = create_peer_server_context(peer_config)
-        await web.SockSite(runner, listener, ssl_context=context).start()
-        # An empty set would mean that the peer was ignored, and its stale list could be used.
-        peer_url = own_config.address.etcd_peer_url
-        assert await retry_until(lambda: peers.fetch_listed_ids(peer_url), timeout=20) == {None}
-    finally:
-        await runner.cleanup()
-        await peers.close()
-        destroy_cluster(cluster)
+@parametrize_etcd
+async def test_rejoin_needs_no_name_of_an_absent_member(start_metadata_cluster, etcd_executable):
+    """The label is empty, so its lookup fails without a query."""
+    a, *_, empty, absent = (
+        await start_metadata_cluster(5, etcd_executable=etcd_executable)
+    ).servers
+    member_id = await read_member_id(absent)
+    absent.kill()
+    async with connect_to_member(a) as store:
+        body = {"ID": str(member_id), "peerURLs": ["https://absent..invalid:1"]}
+        await retry_until(lambda: store.gateway.call("cluster/member/update", body))
+    empty.wipe()
+    empty.start()
+    await asyncio.to_thread(wait_until, lambda: has_raft_log(empty.config), timeout=25)
+    assert await read_value(empty) == b"1"
+    assert "etcd exited" not in empty.log_path.read_text()
 
 
 def rejoin_until_paused(server, fault_point):

@@ -339,23 +339,6 @@ class Peers:
         finally:
             await store.close()
 
-    async def fetch_listed_ids(self, peer_url: str) -> set[int | None]:
-        """Return the IDs that reachable etcd members give to `peer_url`; None where unlisted.
-
-        This includes members of another deployment, since a starting etcd would ask them too.
-        """
-        listed_ids: set[int | None] = set()
-
-        async def fetch_listed_id(server: ServerAddress) -> None:
-            with suppress(aiohttp.ClientError, OSError, ValueError):
-                async with self._session.get(f"{server.etcd_peer_url}/members") as response:
-                    members = await response.json() or ()  # null while the member starts.
-                ids = (member["id"] for member in members if peer_url in member["peerURLs"])
-                listed_ids.add(next(ids, None))
-
-        await asyncio.gather(*map(fetch_listed_id, self.list_others()))
-        return listed_ids
-
     async def fetch_etcd_versions(self) -> dict[str, PeerVersions]:
         """Return what each peer's etcd member reports, by name. Both are None if it is down."""
 

@@ -4,6 +4,7 @@ etcd takes a damaged or missing end of the log for a torn write, and silently dr
 """
 
 import asyncio
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -11,10 +12,11 @@ from typing import BinaryIO, NamedTuple
 
 import google_crc32c
 
-from layerfair._support.files import delete_file, sync_descriptor
+from layerfair._support.files import create_directory, delete_file, stage_file, sync_descriptor
 
 _FRAME_HEADER_BYTES = 8
-_ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 3, 4, 5
+_SEGMENT_BYTES = 64_000_000
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 1, 2, 3, 4, 5
 _INDEX_FIELD_BY_RECORD = {_ENTRY_RECORD: 3, _SNAPSHOT_RECORD: 1}
 _TERM_FIELD = 2
 _RECORDS_PER_YIELD = 1000
@@ -207,6 +209,41 @@ async def read_log_end(etcd_directory: Path, read_file: Callable[[Path], bytes])
         if not await reader.read_segment(content := await asyncio.to_thread(read_file, path)):
             break
     return LogEnd(reader.get_last_index(), content, reader.offset, reader.get_last_term())
+
+
+def _encode_integers(*values: int) -> bytes:
+    """Return a protobuf message with `values` in the fields 1, 2 and so on."""
+    message = bytearray()
+    for field, value in enumerate(values, 1):
+        groups = [value >> shift & 0x7F for shift in range(0, max(1, value.bit_length()), 7)]
+        message += bytes([field << 3, *(group | 0x80 for group in groups[:-1]), groups[-1]])
+    return bytes(message)
+
+
+def create_empty_log(etcd_directory: Path, member_id: int, cluster_id: int) -> None:
+    """Write the log with which a joining etcd begins, once it has asked its peers for its ID.
+
+    etcd then asks nobody, and waits for the leader. Otherwise it would resolve the name of every
+    member, and take its ID from the first peer that answers, which may lag and know the old one.
+    """
+    content, checksum = b"", 0
+    for record_type, data in (
+        (_CHECKSUM_RECORD, b""),
+        (_METADATA_RECORD, _encode_integers(member_id, cluster_id)),
+        (_SNAPSHOT_RECORD, _encode_integers(0, 0)),
+    ):
+        checksum = google_crc32c.extend(checksum, data)
+        record = _encode_integers(record_type, checksum)
+        record += bytes([3 << 3 | 2, len(data)]) + data if data else b""
+        padding_size = -len(record) % _FRAME_HEADER_BYTES
+        header = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
+        content += header.to_bytes(_FRAME_HEADER_BYTES, "little") + record + bytes(padding_size)
+    create_directory(directory := etcd_directory / "member/wal")
+    with stage_file(directory / f"{0:016x}-{0:016x}.wal") as path:
+        path.touch(0o600)
+        with path.open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, _SEGMENT_BYTES)
+            file.write(content)
 
 
 async def delete_unused_log(etcd_directory: Path) -> None:

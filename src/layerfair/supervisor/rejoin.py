@@ -36,8 +36,8 @@ logger = logging.getLogger(__name__)
 @dataclass(frozen=True)
 class Learner:
     record: DiskRecord
-    peer_urls: dict[str, str]
-    """The member list that etcd needs for its first start, by name."""
+    member_id: int
+    cluster_id: int
 
 
 class _StallDetector:
@@ -87,6 +87,7 @@ async def _advance_rejoin(
     address = config.address
     _check_peer_urls(peers, reports)
     await announce_machine(config, peers, store, has_previous_disk=False)
+    cluster_id = int((await store.gateway.read_status())["header"]["cluster_id"])
     while True:
         membership = await etcd_cluster.read_membership(store)
         # In this order, a machine learns of its replacement before it sees its successor's member.
@@ -115,22 +116,7 @@ async def _advance_rejoin(
                     observed_positions=state.positions,
                     deployment_id=peers.deployment_id,
                 )
-                peer_urls = {f"{item.member_id:x}": item.peer_url for item in membership.members}
-                return Learner(record, peer_urls | {address.name: address.etcd_peer_url})
-
-
-async def _wait_until_listed(config: ServerConfig, peers: Peers, member_id: int | None) -> None:
-    """Wait until every reachable member lists the learner.
-
-    A starting etcd takes its ID from the first member that answers. One that lags would hand out
-    the old ID, which must never run on an empty disk.
-    """
-    peer_url = config.address.etcd_peer_url
-    deadline = time.monotonic() + UNREACHABLE_ANNOUNCER_TIMEOUT_SECONDS
-    while await peers.fetch_listed_ids(peer_url) != {member_id}:
-        if time.monotonic() > deadline:
-            raise UnavailableError("a reachable etcd member has not applied the new member list")
-        await asyncio.sleep(RETRY_DELAY_SECONDS)
+                return Learner(record, member_id, cluster_id)
 
 
 async def add_learner(
@@ -145,9 +131,7 @@ async def add_learner(
             async with peers.connect_to_voter(reports) as store:
                 # The peers may have been down when the caller checked the version.
                 check_cluster_version(version, None, await peers.fetch_etcd_versions())
-                learner = await _advance_rejoin(config, peers, store, reports, stall_detector)
-            await _wait_until_listed(config, peers, learner.record.member_id)
-            return learner
+                return await _advance_rejoin(config, peers, store, reports, stall_detector)
         except UnavailableError as error:
             wait_log.report(error)
         await asyncio.sleep(2 * RETRY_DELAY_SECONDS)

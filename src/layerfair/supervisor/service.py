@@ -55,6 +55,7 @@ from layerfair.supervisor.position_schedule import PublicationSchedule
 from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.quota import QuotaMaintainer, wait_for_space
 from layerfair.supervisor.raft_connections import reset_silent_connections
+from layerfair.supervisor.raft_log import create_empty_log
 from layerfair.supervisor.rejoin import add_learner, announce_address, promote_learner
 from layerfair.supervisor.rollback_seal import seal_after_rollback
 from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
@@ -220,9 +221,12 @@ class _Supervisor:
             self._condition.discard_count += self._has_served_damage
             self._damage_report_count, self._damage, self._has_served_damage = 0, None, False
             learner = await add_learner(config, self._peers, version, self._condition)
-            record, peer_urls, is_new_cluster = learner.record, learner.peer_urls, False
-            await self._disk.save_record(record)
-        elif has_raft_log(config) or not record.is_founding:
+            await self._disk.save_record(record := learner.record)
+            directory = get_etcd_directory(config)
+            await asyncio.to_thread(
+                create_empty_log, directory, learner.member_id, learner.cluster_id
+            )
+        if has_raft_log(config) or not record.is_founding:
             # With no peer URL, etcd cannot join under the old ID if the log has just vanished.
             peer_urls, is_new_cluster = {address.name: address.etcd_peer_url}, False
         else:
