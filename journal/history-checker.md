@@ -319,6 +319,9 @@ at least half of the time.
 | `comparison_then_fault`, `release_then_empty_disk` | The coordinator fails while a candidate is open, and its successor must release one; f servers lose their disks just after an acknowledged release. |
 | `rollback_then_kill` | The coordinator is killed just after an acknowledged rollback, which must happen once. |
 | `partition`*, `one_way_partition`*, `partial_partition`* | A minority is cut off; loses packets or connections in one direction; or two servers lose only their link. |
+| `long_partition`* | f servers are cut off for 65 s. Five seconds after their return, f others are killed. |
+| `dropped_PORT`*, `dropped_all_ports`* | The open connections between servers on one internal port, or on all five, are silently dropped. New ones work. |
+| `etcd_quota` | Old revisions fill etcd's database up to a quota of 32 MiB, sometimes while a minority is down. |
 | `link_bypassing_coordinator`* | Two servers lose their link, while the coordinator reaches both. |
 | `deposed_etcd_leader`* | etcd's peer traffic is delayed and its leader paused. It wakes to old acknowledgements, and must not return an overwritten value. |
 | `lost_replies`* | Requests arrive and are executed, but replies are dropped. |

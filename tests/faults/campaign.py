@@ -23,6 +23,7 @@ from faults.diagnosis import print_diagnosis, print_diagnosis_on_error
 from faults.model_checks import check_models, list_stalls, load_histories
 from faults.named_models import train_named_models
 from faults.scenarios import PROGRESS_TIMEOUT_SECONDS, Trial, list_scenarios
+from faults.silent_faults import QUOTA_BYTES, QUOTA_KIND
 from faults.summary import RESULT_FILE_NAME, format_summary
 from faults.testbed import assert_compact_rounds, get_name, start_testbed
 from faults.topology_scenarios import MAX_WAIT_SECONDS, TOPOLOGY_SCENARIOS
@@ -132,8 +133,14 @@ def run_campaign(arguments):
         arguments.kinds = sorted(kinds)
     has_topologies = TOPOLOGY_SCENARIOS.keys() & (arguments.kinds or TOPOLOGY_SCENARIOS)
     training_count = arguments.servers if has_topologies else 0
+    has_quota = QUOTA_KIND in (arguments.kinds or [QUOTA_KIND])
     with start_testbed(
-        directory, arguments.servers, arguments.parameters, arguments.in_namespaces, training_count
+        directory,
+        arguments.servers,
+        arguments.parameters,
+        arguments.in_namespaces,
+        training_count,
+        {"etcd_quota_bytes": QUOTA_BYTES} if has_quota else {},
     ) as testbed:
         *kits, _ = testbed.cluster.member_kits.values()  # Scenarios rotate the last credential.
         create_workload = TrainingWorkload

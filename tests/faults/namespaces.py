@@ -30,7 +30,7 @@ def run_command(*arguments, input_text=None):
 
 
 def can_create_namespaces():
-    tools = ("unshare", "nsenter", "ip", "tc", "nft", "mkfs.ext4", "fsfreeze")
+    tools = ("unshare", "nsenter", "ip", "ss", "tc", "nft", "mkfs.ext4", "fsfreeze")
     return (
         all(map(shutil.which, tools))
         and os.access("/dev/loop-control", os.W_OK)

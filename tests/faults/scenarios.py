@@ -13,6 +13,7 @@ from faults.deposed_leader import depose_etcd_leader
 from faults.mismatches import inject_mismatch
 from faults.namespaces import find_libfaketime
 from faults.release_scenarios import RELEASE_SCENARIOS
+from faults.silent_faults import QUOTA_KIND, SILENT_NETWORK_SCENARIOS, exceed_quota
 from faults.testbed import RECOVERY_TIMEOUT_SECONDS, Testbed, create_weights
 from faults.topology_scenarios import TOPOLOGY_SCENARIOS
 from support.cluster import wait_until
@@ -394,6 +395,7 @@ def list_scenarios(use_namespaces):
         "degraded_then_destroyed": destroy_after_degraded_writes,
         "lost_write_empty_disk": partial(replay_lost_write, True),
         "lost_write_old_disk": partial(replay_lost_write, False),
+        QUOTA_KIND: exceed_quota,
     }
     scenarios |= RELEASE_SCENARIOS
     for kind in PROCESS_KINDS:
@@ -408,6 +410,7 @@ def list_scenarios(use_namespaces):
         scenarios |= {
             kind: partial(fail_minority, injector) for kind, injector in NAMESPACE_INJECTORS.items()
         }
+        scenarios |= SILENT_NETWORK_SCENARIOS
         scenarios |= TOPOLOGY_SCENARIOS | {
             "partition": partition_minority,
             "partial_partition": partial(fail_one_server, injectors.inject_partial_partition),

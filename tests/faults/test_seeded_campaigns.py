@@ -31,6 +31,10 @@ INPUT_KINDS = ["mismatched_configuration", "extreme_majority", "credential_rotat
         pytest.param(5, 5, ["lost_write_empty_disk", "lost_write_old_disk"], id="lost_write"),
         pytest.param(3, 3, ["paused_http_worker", "killed_control"], id="single_processes"),
         pytest.param(3, 7, INPUT_KINDS, id="inputs"),
+        pytest.param(
+            3, 14, ["dropped_all_ports", "etcd_quota"], id="dropped_connections_and_quota"
+        ),
+        pytest.param(3, 15, ["long_partition"], id="long_partition"),
     ],
 )
 def test_promises_hold_during_faults(tmp_path, server_count, seed, kinds):
@@ -41,7 +45,7 @@ def test_promises_hold_during_faults(tmp_path, server_count, seed, kinds):
 def test_promises_hold_with_the_oldest_etcd(tmp_path, monkeypatch):
     (tmp_path / "etcd").symlink_to(shutil.which(OLDER_ETCD))
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
-    run_campaign(tmp_path, 3, 4, ["deposed_etcd_leader", "empty_disk"])
+    run_campaign(tmp_path, 3, 4, ["deposed_etcd_leader", "empty_disk", "etcd_quota"])
 
 
 def test_promises_hold_with_sketches_and_compiled_kernels(tmp_path):

@@ -192,13 +192,15 @@ def get_name(server):
 
 
 @contextmanager
-def start_testbed(directory, server_count, parameter_count, use_namespaces, training_count=0):
+def start_testbed(
+    directory, server_count, parameter_count, use_namespaces, training_count=0, settings=None
+):
+    settings = {"rounds": ROUND_SETTINGS, "limits": LIMITS} | (settings or {})
     weights = create_weights(parameter_count)
     member_count = max(2 * server_count, server_count + 6) + training_count + 1
     if use_namespaces:
-        testbed = _provision_in_namespaces(directory, weights, server_count, member_count)
+        testbed = _provision_in_namespaces(directory, weights, server_count, member_count, settings)
     else:
-        settings = {"rounds": ROUND_SETTINGS, "limits": LIMITS}
         cluster = start_cluster(
             directory / "cluster", weights, server_count, member_count, **settings
         )
@@ -211,13 +213,13 @@ def start_testbed(directory, server_count, parameter_count, use_namespaces, trai
         shutil.rmtree(directory / "copies", ignore_errors=True)
 
 
-def _provision_in_namespaces(directory, weights, server_count, member_count):
+def _provision_in_namespaces(directory, weights, server_count, member_count, settings):
     write_model(weights, directory / "initial.safetensors")
     plan = DeploymentPlan(
         directory / "initial.safetensors",
         parse_addresses([namespaces.get_server_address(index) for index in range(server_count)]),
         generate_member_ids(member_count),
-        {"cpu_count": 2, "rounds": ROUND_SETTINGS, "limits": LIMITS},
+        {"cpu_count": 2} | settings,
     )
     deployment = provision_deployment(directory / "cluster", plan)
     disks = [namespaces.Disk(directory, index) for index in range(server_count)]

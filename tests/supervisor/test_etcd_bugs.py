@@ -5,7 +5,7 @@ import re
 
 import psutil
 from support.cluster import wait_until
-from support.etcd_versions import parametrize_etcd
+from support.etcd_versions import OLDER_ETCD, parametrize_etcd, requires_older_etcd
 from support.metadata_cluster import (
     connect,
     connect_to_member,
@@ -23,11 +23,12 @@ from layerfair.metadata import Transaction
 from layerfair.supervisor.etcd_process import get_etcd_directory
 
 
+@requires_older_etcd
 async def test_revision_that_falls_after_a_crash_in_a_compaction_is_never_served(
     start_metadata_cluster,
 ):
     """etcd's issue 17780: the compaction has removed the last revision, a deletion."""
-    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    a, b, c = servers = (await start_metadata_cluster(3, etcd_executable=OLDER_ETCD)).servers
     path = get_etcd_directory(a.config) / "member/snap/db"
     await write_value(a, b"", "deleted")
     supervisors = [psutil.Process(server.pid) for server in servers]

@@ -2,7 +2,6 @@
 
 from contextlib import suppress
 
-from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import (
     POSTPONE_RECORDS,
     connect,
@@ -16,7 +15,6 @@ from support.metadata_cluster import (
 )
 
 
-@mark_known_issue("etcd cannot follow a leader that lacks entries which it has committed")
 async def test_server_follows_a_leader_that_has_lost_unrecorded_entries(start_metadata_cluster):
     a, b, c = (await start_metadata_cluster(3)).servers
     c.kill()
@@ -39,5 +37,5 @@ async def test_server_follows_a_leader_that_has_lost_unrecorded_entries(start_me
     async with connect(b) as store:
         with suppress(TimeoutError):
             snapshot = await retry_until(lambda: store.read("version"), timeout=30)
-    check_promise(snapshot is not None, "an intact server neither catches up nor rejoins")
+    assert snapshot is not None, "an intact server neither catches up nor rejoins"
     assert snapshot.get("version").value == b"2"

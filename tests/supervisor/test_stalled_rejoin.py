@@ -19,8 +19,9 @@ from support.metadata_cluster import (
 from layerfair.supervisor.etcd_process import has_raft_log
 
 RUN_WITH_SHORT_PROMOTION_TIMEOUT = """
-import runpy, sys
-from layerfair.supervisor import service as supervisor
+import asyncio, runpy, sys
+from layerfair.supervisor import etcd_process, service as supervisor
+etcd_process._kill_when_frozen = lambda process: asyncio.Event().wait()  # Its timeout is shorter.
 supervisor.FIRST_PROMOTION_TIMEOUT_SECONDS = 10.0
 sys.argv.pop(0)
 runpy.run_path(sys.argv[0], run_name="__main__")

@@ -5,12 +5,14 @@ The gateway omits fields that have their default value and encodes int64 as a st
 
 import asyncio
 import json
+import socket
 import ssl
 from collections.abc import AsyncGenerator
 from typing import Any
 
 import aiohttp
 
+from layerfair._support.sockets import enable_keepalive, limit_acknowledgement_time
 from layerfair._support.timeouts import timeout_unless_overloaded
 from layerfair.errors import UnavailableError
 
@@ -47,6 +49,14 @@ def _describe_refusal(url: str, path: str, content: bytes) -> UnavailableError:
     error_types = (error_type for text, error_type in _ERROR_TYPES.items() if text in content)
     message = f"etcd at {url} refused {path}: {content[:300].decode(errors='replace')}"
     return next(error_types, UnavailableError)(message)
+
+
+def create_probed_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    """Otherwise each pooled connection that was silently dropped would cost a request's timeout."""
+    connection = socket.socket(*address[:3])
+    enable_keepalive(connection)
+    limit_acknowledgement_time(connection)
+    return connection
 
 
 class EtcdGateway:
@@ -110,7 +120,10 @@ class EtcdGateway:
     ) -> "aiohttp.client._BaseRequestContextManager[aiohttp.ClientResponse]":
         if self._session is None:  # A session can only be created inside the event loop.
             connector = aiohttp.TCPConnector(
-                ssl=self._context, limit=MAX_CONNECTIONS, keepalive_timeout=KEEPALIVE_SECONDS
+                ssl=self._context,
+                limit=MAX_CONNECTIONS,
+                keepalive_timeout=KEEPALIVE_SECONDS,
+                socket_factory=create_probed_socket,
             )
             self._session = aiohttp.ClientSession(connector=connector)
         return self._session.post(

@@ -10,7 +10,7 @@ from typing import Literal
 
 import aiohttp
 from aiohttp import web
-from pydantic import BaseModel, ValidationError
+from pydantic import BaseModel, TypeAdapter, ValidationError
 
 from layerfair._support.checksummed_json import add_checksum
 from layerfair._support.concurrency import gather_or_cancel, get_first_result
@@ -29,12 +29,13 @@ from layerfair.deployment_id import read_deployment_id
 from layerfair.deployment_identity import may_peers_lack_id
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.etcd import EtcdStore
-from layerfair.metadata.gateway import EtcdGateway
+from layerfair.metadata.gateway import EtcdGateway, create_probed_socket
 from layerfair.supervisor.address_hints import read_address_hints
 from layerfair.supervisor.content_digest import ContentDigest
 from layerfair.supervisor.disk import DiskRecord
-from layerfair.supervisor.etcd_process import get_peer_listen_port, has_raft_log
+from layerfair.supervisor.etcd_process import get_etcd_directory, get_peer_listen_port, has_raft_log
 from layerfair.supervisor.etcd_versions import PeerVersions, parse_version
+from layerfair.supervisor.raft_log import LogTerms, read_log_terms
 from layerfair.supervisor.session_tokens import Session, SessionTokens, TokenIssuer
 from layerfair.supervisor.stores import get_local_host
 from layerfair.tls.acceptor import Acceptor
@@ -48,6 +49,7 @@ from layerfair.tls.revocation import extend_revocation_list
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
 _NESTED_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=0.8)  # The peer waits for its reply.
 HASH_TIMEOUT = aiohttp.ClientTimeout(total=600, connect=1.5)
+_LOG_TERMS_TIMEOUT = aiohttp.ClientTimeout(total=60, connect=1.5)
 _PROBE_INTERVAL_SECONDS = 1.0
 _EMPTY_REPORT_LIFETIME_SECONDS = 5.0
 
@@ -147,7 +149,10 @@ async def serve_report(
     get_report: Callable[[], PeerReport],
     record_revision: Callable[[int], Awaitable[None]],
 ) -> AsyncIterator[None]:
-    """A request with the parameter `revision` calls `record_revision`, and gets no report."""
+    """A request with the parameter `revision` calls `record_revision`, and gets no report.
+
+    One with `log_terms` gets those of the Raft log instead.
+    """
     token_issuer = TokenIssuer()
 
     async def handle_request(request: web.BaseRequest) -> web.Response:
@@ -165,6 +170,10 @@ async def serve_report(
             # The addresses tell a replaced machine to stop.
             refusal = get_report().model_copy(update={"record": None, "is_etcd_running": False})
             return web.json_response(text=refusal.model_dump_json(), status=403)
+        if "log_terms" in request.query:
+            with suppress(OSError):  # etcd can delete a segment meanwhile.
+                return web.json_response(await read_log_terms(get_etcd_directory(config)))
+            return web.Response(status=503)
         if revision:
             try:
                 await record_revision(revision)
@@ -225,7 +234,8 @@ class Peers:
         self._address_hints = read_address_hints(config)
         self._context = create_peer_client_context(config)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=self._context), timeout=REQUEST_TIMEOUT
+            connector=aiohttp.TCPConnector(ssl=self._context, socket_factory=create_probed_socket),
+            timeout=REQUEST_TIMEOUT,
         )
 
     async def close(self) -> None:
@@ -352,6 +362,16 @@ class Peers:
             return server.name, PeerVersions(*versions)
 
         return dict(await asyncio.gather(*map(fetch_versions, self.list_others())))
+
+    async def fetch_log_terms(self, server: ServerAddress) -> LogTerms:
+        """Return no terms after a failure. An earlier release replies with its report."""
+        url = f"{format_url(server.host, server.supervisor_port)}/?log_terms"
+        message = _PeerMessage(deployment_id=self.deployment_id).model_dump_json()
+        with suppress(aiohttp.ClientError, OSError, ValidationError):
+            async with self._session.get(url, data=message, timeout=_LOG_TERMS_TIMEOUT) as reply:
+                terms = TypeAdapter(tuple[tuple[tuple[int, int], ...], int])
+                return LogTerms(*terms.validate_json(await reply.read()))
+        return LogTerms()
 
     async def fetch_database_hash(
         self, server: ServerAddress, revision: int

@@ -18,7 +18,7 @@ _FRAME_HEADER_BYTES = 8
 _SEGMENT_BYTES = 64_000_000
 _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 1, 2, 3, 4, 5
 _INDEX_FIELD_BY_RECORD = {_ENTRY_RECORD: 3, _SNAPSHOT_RECORD: 1}
-_TERM_FIELD = 2
+_TERM_FIELD, _COMMIT_FIELD = 2, 3
 _RECORDS_PER_YIELD = 1000
 _PAGE_BYTES = 4096
 _MAX_RECORD_BYTES = 2**26
@@ -84,6 +84,24 @@ def _decode_frame_header(header: bytes) -> tuple[int, int]:
     value = int.from_bytes(header, "little")
     size = value & (2**56 - 1)
     return size, size + (value >> 56 & 7 if value >> 63 else 0)
+
+
+class LogTerms(NamedTuple):
+    """The terms of the committed entries that a log holds."""
+
+    starts: tuple[tuple[int, int], ...] = ()
+    """The index and term of the first entry, and of each entry that begins a term."""
+    commit_index: int = 0
+
+    def get_term(self, index: int) -> int | None:
+        terms = [term for start, term in self.starts if start <= index <= self.commit_index]
+        return terms[-1] if terms else None
+
+    def contradicts(self, other: "LogTerms", max_index: int) -> bool:
+        """Return whether the logs have committed different entries, at `max_index` or before."""
+        index = min(self.commit_index, other.commit_index, max_index)
+        own_term, other_term = self.get_term(index), other.get_term(index)
+        return bool(own_term and other_term) and own_term != other_term
 
 
 class _LogReader:
@@ -152,6 +170,30 @@ class _LogReader:
         return True
 
 
+class _TermReader(_LogReader):
+    def __init__(self) -> None:
+        super().__init__()
+        self._starts: list[tuple[int, int]] = []
+        self._last_index = 0
+
+    def get_terms(self) -> LogTerms:
+        state, _ = decode_message(self._last_records.get(_STATE_RECORD, b""))
+        return LogTerms(tuple(self._starts), min(state.get(_COMMIT_FIELD, 0), self._last_index))
+
+    def read_record(self, record: bytes) -> bool:
+        previous_entry = self._last_records.get(_ENTRY_RECORD)
+        is_valid = super().read_record(record)
+        if self._last_records.get(_ENTRY_RECORD) is not previous_entry:
+            term, index = self.get_last_entry()
+            # A snapshot leaves a gap, and a new leader can overwrite the last entries.
+            has_gap = index > self._last_index + 1
+            self._starts = [start for start in self._starts if start[0] < index and not has_gap]
+            if not self._starts or self._starts[-1][1] != term:
+                self._starts.append((index, term))
+            self._last_index = index
+        return is_valid
+
+
 def _list_segments(etcd_directory: Path) -> list[Path]:
     return sorted(etcd_directory.glob("member/wal/*.wal"))
 
@@ -209,6 +251,14 @@ async def read_log_end(etcd_directory: Path, read_file: Callable[[Path], bytes])
         if not await reader.read_segment(content := await asyncio.to_thread(read_file, path)):
             break
     return LogEnd(reader.get_last_index(), content, reader.offset, reader.get_last_term())
+
+
+async def read_log_terms(etcd_directory: Path) -> LogTerms:
+    reader = _TermReader()
+    for path in _list_segments(etcd_directory):
+        if not await reader.read_segment(await asyncio.to_thread(path.read_bytes)):
+            break
+    return reader.get_terms()
 
 
 def _encode_integers(*values: int) -> bytes:

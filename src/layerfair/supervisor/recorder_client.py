@@ -18,7 +18,7 @@ from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import UnavailableError
 from layerfair.metadata.batching import Batcher
 from layerfair.metadata.etcd import READ_TIMEOUT_SECONDS
-from layerfair.metadata.gateway import KEEPALIVE_SECONDS
+from layerfair.metadata.gateway import KEEPALIVE_SECONDS, create_probed_socket
 from layerfair.metadata.hedging import HedgedRequests
 
 HEDGE_DELAY_SECONDS = 0.1
@@ -88,7 +88,9 @@ class RecorderClient:
     async def _send_request(self, server_index: int, revision: int) -> None:
         if self._session is None:  # A session can only be created inside the event loop.
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(keepalive_timeout=KEEPALIVE_SECONDS),
+                connector=aiohttp.TCPConnector(
+                    keepalive_timeout=KEEPALIVE_SECONDS, socket_factory=create_probed_socket
+                ),
                 timeout=aiohttp.ClientTimeout(total=None),
             )
         url, context = self._locate_supervisor(server_index)

@@ -49,6 +49,7 @@ from layerfair.supervisor.key_repair import (
     retain_database,
 )
 from layerfair.supervisor.local_disk import LocalDisk
+from layerfair.supervisor.log_divergence import DIVERGENCE, wait_for_divergence
 from layerfair.supervisor.log_recorder import LogRecorder
 from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
 from layerfair.supervisor.position_schedule import PublicationSchedule
@@ -274,6 +275,7 @@ class _Supervisor:
             asyncio.create_task(self._scrub_database(store, record, scrubber)),
             asyncio.create_task(scrubber.digests.run()),
             asyncio.create_task(self._scrub_files(scrubber)),
+            asyncio.create_task(self._compare_logs(store, scrubber)),
             asyncio.create_task(self._quota.run()),
             asyncio.create_task(self._poll_peers()),
             asyncio.create_task(self._poll_leader(store)),
@@ -380,6 +382,14 @@ class _Supervisor:
         self._damage = await scrubber.wait_for_damaged_file(
             lambda: self._disk.record.log_index if self._disk.record else 0
         )
+        await scrubber.wait_for_other_quorum(is_verified_required=True)
+
+    async def _compare_logs(self, store: EtcdStore, scrubber: Scrubber) -> None:
+        """Return once the member cannot follow the leader, and the others can replace it."""
+        await wait_for_divergence(
+            self._config, self._peers, store, lambda: self._disk.copies.get_recorded_entry()[1]
+        )
+        self._damage = self._damage or DIVERGENCE
         await scrubber.wait_for_other_quorum(is_verified_required=True)
 
     async def _maintain_member(
