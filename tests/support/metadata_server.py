@@ -12,6 +12,7 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
+from layerfair._support.concurrency import run_until_failure
 from layerfair.config import load_server_config
 from layerfair.supervisor import etcd_cluster
 from layerfair.supervisor.service import supervise_metadata
@@ -42,7 +43,7 @@ async def run_supervisor(directory):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     with suppress(asyncio.CancelledError):
         config = load_server_config(directory)
-        await asyncio.gather(supervise_metadata(config), reload_certificates(config))
+        await run_until_failure(supervise_metadata(config), reload_certificates(config))
 
 
 if __name__ == "__main__":
