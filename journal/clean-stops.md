@@ -40,7 +40,7 @@ At a clean stop, a server that completes a bare majority stores the tokens of th
 these witnesses has answered, and each majority of the other servers includes one. If all witnesses return the stored tokens as the previous ones, no session
 came in between, so etcd has not run since that record was written. The Raft log must also reach the last recorded entry.
 
-If an absent voter returns and reaches a quorum, a witness revokes its token, and the reports relay that. The stopped server can then start without a witness.
+If an absent voter returns, has a leader and answers the witness, the witness revokes its token, and the reports relay that. The stopped server can then start without a witness.
 The enumeration omits this, since it only ends a wait after a token has become invalid.
 
 Such a disk, and one with the setting, count as confirmed, with the waits of a confirmed disk. No request, Raft entry or disk write is added while etcd runs.
