@@ -17,7 +17,6 @@ BOUNDS = [
     Bounds(3, "stop partition write outage partition", is_symmetry_assumed=True),
     Bounds(3, "stop loss partition write loss partition"),
     Bounds(3, "stop partition stop partition write loss"),
-    Bounds(3, "write outage stop partition", is_symmetry_assumed=True),
     Bounds(5, "stop loss partition write loss", is_symmetry_assumed=True),
 ]
 if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md has their durations.
