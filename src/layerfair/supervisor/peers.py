@@ -409,7 +409,7 @@ class Peers:
                     if response.status != 200:
                         continue
                     reply = await response.json()
-                if body["revision"] or reply["header"].get("revision") == revision:
+                if revision in (body["revision"], reply["header"].get("revision")):
                     return reply.get("hash", 0), reply.get("compact_revision", 0)
         return None
 
