@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from support.known_issues import check_promise, mark_known_issue
 
 from layerfair import Evaluation, FairAggregator, MemberUpdate
 from layerfair.errors import ConfigurationError
@@ -151,3 +152,24 @@ def test_rows_are_refused_without_a_forward_function():
     aggregator = members.aggregator
     with pytest.raises(ConfigurationError, match="`forward` argument"):
         aggregator.stand_ins.submit_rows("a", {})
+
+
+@mark_known_issue("only a stand-in protects during a long absence, and it needs a reference")
+def test_absent_member_without_a_reference_keeps_its_loss():
+    members = LinearMembers(forward=run_forward)
+    members.run_rounds(MEMBER_IDS, 40)
+    del members.aggregator.stand_ins.references["rural"]
+    for target in np.linspace(1, -1, 40):
+        members.targets |= dict.fromkeys(PRESENT_IDS, target)
+        result = members.run_rounds(PRESENT_IDS, 2)
+    loss = members.evaluate_weights(result.weights, ["rural"])["rural"].loss
+    check_promise(loss < 1, f"its loss is {loss:.1f}, and was 1 on the initial model")
+
+
+@mark_known_issue("a reference has no labels, so similar inputs end the stand-in")
+def test_absent_member_with_similar_inputs_and_other_labels_gets_a_stand_in():
+    members = LinearMembers(forward=run_forward)
+    members.targets["a"] = -1.0
+    members.run_rounds(MEMBER_IDS, 20)
+    assert "a" in members.aggregator.stand_ins.references
+    check_promise(members.run_rounds(MEMBER_IDS[1:], 15).stand_in, "it has no stand-in")
