@@ -21,7 +21,7 @@ from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError
 
-FORMAT_VERSION: Final = 5
+FORMAT_VERSION: Final = 6
 PROTOCOL_VERSION = 5
 IDENTITY_FILE_NAME = "deployment.json"
 _FIRST_FORMAT_WITH_ID = 4
@@ -37,7 +37,7 @@ class DeploymentIdentity:
     """The first model version with the current schema."""
     protocol_version: int = PROTOCOL_VERSION
     """Covers every message between servers."""
-    format_version: Literal[2, 3, 4, 5] = FORMAT_VERSION
+    format_version: Literal[2, 3, 4, 5, 6] = FORMAT_VERSION
     """Covers every metadata key and value."""
     policy_version: int = 3
     """Of the aggregation, in which every server takes part. The default is that of format 2."""

@@ -256,8 +256,8 @@ def test_interrupted_backup_resumes_and_damage_is_named(cluster, admin, tmp_path
     with closing(start_cluster(tmp_path / "other")) as other:
         assert "another deployment" in get_restore_error(directory, other)
     newer = shutil.copytree(directory, tmp_path / "newer")
-    complete_backup(newer, json.dumps({"format_version": 6}).encode(), {})
-    assert "format_version 6" in get_restore_error(newer)
+    complete_backup(newer, json.dumps({"format_version": 7}).encode(), {})
+    assert "format_version 7" in get_restore_error(newer)
     backup = open_backup(directory)
     path = backup.get_verified_path(backup.manifest.objects[-1])
     path.write_bytes(path.read_bytes()[:-1])

@@ -89,8 +89,8 @@ def test_server_with_swapped_addresses_is_refused_by_its_peers(cluster):
     [
         (
             "deployment",
-            {"format_version": 6, "region": 1},
-            "format_version 6; expected 2, 3, 4 or 5",
+            {"format_version": 7, "region": 1},
+            "format_version 7; expected 2, 3, 4, 5 or 6",
         ),
         ("deployment", {"protocol_version": 6}, "protocol version is 5 for this server, but 6"),
         ("deployment", {"policy_version": 99}, "for this server, but 99"),
@@ -115,12 +115,12 @@ def test_newer_metadata_is_refused(single_server, key, fields, expected_text):
 @pytest.mark.parametrize("name", ["schema.json", "bootstrap.json", "data/deployment.json"])
 def test_newer_file_is_refused(single_server, name):
     def raise_format_version(document):
-        document["format_version"] = 6
+        document["format_version"] = 7
         if document.pop("checksum", None):
             document.update(json.loads(add_checksum(json.dumps(document).encode())))
 
     with edit_file(single_server.config.directory / name, raise_format_version):
-        assert_refused(single_server, f"{name} has format_version 6")
+        assert_refused(single_server, f"{name} has format_version 7")
 
 
 def test_record_with_an_unknown_field_is_not_decoded():

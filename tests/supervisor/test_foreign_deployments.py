@@ -167,7 +167,7 @@ def test_damaged_copy_of_the_identity_is_rebuilt(tmp_path):
             (original, b""),
             (b"protocol_version", b"protobol_version"),
             (b"server-1", b"server-3"),
-            (b'"format_version":5', b'"format_version":6'),
+            (b'"format_version":6', b'"format_version":7'),
             (b"checksum", b"checksun"),
         ]:
             server.stop()

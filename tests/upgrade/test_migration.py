@@ -1,5 +1,6 @@
 """The migration survives a kill, and locks out the servers of earlier releases."""
 
+import re
 from contextlib import ExitStack, closing, suppress
 
 import pytest
@@ -12,16 +13,11 @@ from support.released_checks import check_responses, check_training_continues, g
 
 MISMATCH_BY_RELEASE = {
     "0.1.0": "the protocol version is 1 for server-3, but 5 for server-1",
-    "0.2.0": "the requesting server has format_version 5; expected 2",
-    "0.3.0": "the requesting server has format_version 5; expected 2 or 3",
-    "0.4.0": "the requesting server has format_version 5; expected 2, 3 or 4",
-    "0.5.0": "the policy version is",
+    "0.2.0": "the requesting server has format_version 6; expected 2",
+    "0.3.0": "the requesting server has format_version 6; expected 2 or 3",
+    "0.4.0": "the requesting server has format_version 6; expected 2, 3 or 4",
+    "0.5.0": "the requesting server has format_version 6; expected 2, 3, 4 or 5",
 }
-
-
-def get_refusal(release):
-    """Return what a released server logs about migrated data."""
-    return "for the deployment" if release == "0.5.0" else "has format_version 5; expected"
 
 
 def check_server_is_locked_out(release, cluster, server_index):
@@ -59,7 +55,7 @@ def test_released_single_server_refuses_migrated_data(release, tmp_path, release
         (server,) = cluster.servers
         server.stop()
         server.start(release_environment)
-        wait_until(lambda: get_refusal(release) in server.log_path.read_text())
+        wait_until(lambda: "has format_version 6; expected" in server.log_path.read_text())
         assert not server.is_ready()
         check_server_is_locked_out(release, cluster, 0)
 
@@ -106,7 +102,7 @@ def test_servers_are_upgraded_one_at_a_time(release, tmp_path, release_environme
         last.stop()
         last.start(release_environment)
         wait_until(lambda: not last.is_running())
-        assert get_refusal(release) in last.log_path.read_text()
+        assert re.search(r"has format_version \d; expected", last.log_path.read_text())
 
 
 def test_data_of_the_first_release_opens_after_a_migration_by_the_second(tmp_path):

@@ -22,14 +22,14 @@ MANIFEST_NAME = "backup.json"
 CHECKSUMS_NAME = "SHA256SUMS"
 OBJECTS_NAME = "objects"
 ENCRYPTED_SUFFIX = ".age"  # In an encrypted backup, of every file but the checksums.
-FORMAT_VERSION: Literal[5] = 5
+FORMAT_VERSION: Literal[6] = 6
 
 
 @dataclass(frozen=True)
 class Manifest:
     """One snapshot of the metadata, and the objects that it references."""
 
-    format_version: Literal[1, 2, 3, 4, 5]
+    format_version: Literal[1, 2, 3, 4, 5, 6]
     created_at: float
     published_version: int
     ca_certificate: str

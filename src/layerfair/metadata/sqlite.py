@@ -30,7 +30,7 @@ from layerfair.metadata.store import (
     normalize_ranges,
 )
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 _FIRST_FORMAT_WITH_DURABLE_REVISION_FILE = 5
 MIN_CHANGE_INTERVAL_SECONDS = 0.02
 MAX_BATCH_SIZE = 256
