@@ -7,12 +7,18 @@ import pytest
 from support.commands import run_command
 from support.raw_api import RawApi, connect_members
 
+from layerfair import Evaluation
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.round_control import reject_round
 from layerfair.backup.manifest import build_snapshot
+from layerfair.errors import RequestError
+from layerfair.metadata import Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.evaluations import BoundEvaluation, record_evaluation
+from layerfair.rounds.members import list_member_records
 from layerfair.rounds.receipts import derive_outcome
-from layerfair.rounds.records import OpenRound, Published, Update
+from layerfair.rounds.records import Member, OpenRound, Published, Update
+from layerfair.rounds.transitions import list_version_records
 from layerfair.storage.layout import ObjectReference, StoredModel
 
 
@@ -57,3 +63,22 @@ def test_late_evaluation_keeps_the_last_evaluated_version(cluster):
     member.put_evaluation(restored)
     report = RawApi(cluster.admin_kit).wait_for_report(5)
     assert report["members"][other.member_id]["last_evaluated_version"] == 3
+
+
+async def test_evaluation_is_not_saved_after_a_revocation(store, monkeypatch):
+    model, commit = StoredModel(ObjectReference("model-1", 1), "digest"), store.commit
+    puts = list_member_records(Member("north", "hash", 0)) | list_version_records(
+        published := Published(0, model, 0)
+    )
+    await commit(Transaction(puts=puts | {keys.PUBLISHED: encode_json(published)}))
+    credential_key = keys.build_key(keys.CREDENTIALS, "hash")
+
+    async def revoke_and_commit(transaction):
+        await commit(Transaction(deletes=[credential_key]))
+        return await commit(transaction)
+
+    monkeypatch.setattr(store, "commit", revoke_and_commit)
+    evaluation = BoundEvaluation("north", 0, "digest", Evaluation(0.5, 0.5, 10))
+    with pytest.raises(RequestError, match="revoked"):
+        await record_evaluation(store, evaluation, credential_key)
+    assert not (await store.read(keys.build_range(keys.EVALUATIONS))).list(keys.EVALUATIONS)

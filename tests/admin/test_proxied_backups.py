@@ -28,3 +28,11 @@ def test_verification_finds_a_page_that_an_earlier_release_stored(cluster, tmp_p
     complete_backup(directory, (directory / MANIFEST_NAME).read_bytes(), digests)
     error = run_command(None, "backup", "verify", directory, expected_code=1)
     assert "is not the model that the servers published" in " ".join(error.split())
+
+
+def test_revocation_that_only_a_proxy_confirms_fails(cluster, tmp_path):
+    server, directives = cluster.servers[0], "location ~ /revoke { return 204; }"
+    certificate_path = server.config.directory / "server.pem"
+    with run_nginx(tmp_path, certificate_path, server.url, {"api": directives}) as url:
+        copy_kit(cluster.admin_kit, kit := tmp_path / "kit", [f"{url}/api"])
+        assert "a proxy" in run_command(kit, "member", "revoke", "member-001", expected_code=1)

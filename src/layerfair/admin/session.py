@@ -43,8 +43,7 @@ class AdminSession:
     def apply(self, method: str, path: str, body: Any = None) -> Any:
         """Send an action. All attempts share one request ID, so it is applied at most once."""
         with self.start_action() as request_id:
-            query = {"request_id": request_id}
-            return self.transport.request_json(method, path, body=body, query=query)
+            return self.transport.request_change(method, path, body, {"request_id": request_id})
 
     @contextmanager
     def start_action(self) -> Iterator[str]:

@@ -187,6 +187,17 @@ class Transport:
             lambda reply: reply.read_json(*required_keys), method, path, body, query, timeout
         )
 
+    def request_change(self, method: str, path: str, body: Any, query: Mapping[str, Any]) -> Any:
+        """Like `request_json`, but do not take a proxy's own status 204 for a server's."""
+
+        def read_confirmation(reply: Connection) -> Any:
+            document = reply.read_json()
+            if reply.response.status == 204 and SAVED_HEADER not in reply.response.headers:
+                raise create_proxy_failure(204, b"")
+            return document
+
+        return self._send_request(read_confirmation, method, path, body, query, None)
+
     def put_evaluation(self, path: str, body: Any, timeout: float | None = None) -> None:
         content = json.dumps(body).encode()
         self.execute(f"PUT {path}", lambda call: call.put_evaluation(path, content), timeout)

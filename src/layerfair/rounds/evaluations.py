@@ -82,7 +82,8 @@ async def record_evaluation(
         snapshot = await metadata.read(*bound.list_keys(), credential_key)
         confirm_member(snapshot, credential_key, bound.member_id)
         transaction = plan_evaluation(snapshot, bound)
-        if not transaction.puts or await metadata.commit(transaction):
+        fence = Transaction(get_revisions(snapshot, credential_key))
+        if not transaction.puts or await metadata.commit(transaction.merge(fence)):
             return
 
 

@@ -37,7 +37,12 @@ from layerfair.server.api import (
     status,
     updates,
 )
-from layerfair.server.api.access import LIMITER, close_unauthenticated, control_access
+from layerfair.server.api.access import (
+    LIMITER,
+    close_unauthenticated,
+    confirm_admin_change,
+    control_access,
+)
 from layerfair.server.api.congestion import (
     MEMBER_CONNECTIONS,
     MemberConnections,
@@ -127,7 +132,9 @@ def create_api_application(
     application[MEMBER_CONNECTIONS] = MemberConnections(node)
     application[COUNTERS] = RequestCounters(memory.counters, worker_index)
     application[LIMITER] = MemberLimiter(node.config.limits, memory.buckets, node.scratch.root)
-    application.on_response_prepare.extend([close_unauthenticated, admin_moves.add_server_urls])
+    application.on_response_prepare.extend(
+        [close_unauthenticated, confirm_admin_change, admin_moves.add_server_urls]
+    )
     application[updates.INGEST_SLOTS] = PrioritySemaphore(min(_MAX_SLOT_COUNT, batch_ratio))
     application[downloads.SEND_LOCK] = asyncio.Lock()
     for module in (*API_MODULES, activation, move_target, final_seal, dashboard):

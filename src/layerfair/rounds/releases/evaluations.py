@@ -125,6 +125,7 @@ async def record_pair(
             raise InvalidUpdateError(f"for candidate {number}, release must be {expected}")
         puts[pair_key] = encode_json(pair)
         puts[FENCE_KEYS[zlib.crc32(member_id.encode()) % len(FENCE_KEYS)]] = encode_json(number)
-        transaction = Transaction(get_revisions(snapshot, keys.RELEASES, pair_key), puts)
+        revisions = get_revisions(snapshot, keys.RELEASES, pair_key, credential_key)
+        transaction = Transaction(revisions, puts)
         if snapshot.get(pair_key) or await metadata.commit(transaction):
             return

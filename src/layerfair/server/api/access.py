@@ -14,6 +14,7 @@ from layerfair.errors import (
     UnavailableError,
 )
 from layerfair.protocol.credentials import CredentialRole
+from layerfair.protocol.evaluation import SAVED_HEADER
 from layerfair.protocol.kit import hash_credential
 from layerfair.protocol.models import remove_model_prefix
 from layerfair.protocol.stand_in_tasks import REFERENCES_PATH, RESULT_PATH, TARGETS_PATH, TASK_PATH
@@ -186,6 +187,12 @@ async def close_unauthenticated(request: web.Request, response: web.StreamRespon
     if not is_authenticated(request.transport):
         response.force_close()
         response.headers["Connection"] = "close"
+
+
+async def confirm_admin_change(request: web.Request, response: web.StreamResponse) -> None:
+    """Let the administrator's commands tell this response from a proxy's own."""
+    if response.status == 204 and remove_model_prefix(request.path).startswith("/v1/admin/"):
+        response.headers[SAVED_HEADER] = "true"
 
 
 def get_member_id(request: web.Request) -> str:

@@ -1,0 +1,8 @@
+# `member revoke` took a proxy's own status 204 for a confirmation
+
+- **Found by:** a model tester of the operator's commands, by reading.
+- **Symptom:** The command printed "Revoked", and the member kept its access.
+- **Cause:** Only members' changes checked the header `Layerfair-Saved`.
+- **Fix:** Every administrative 204 has that header, and `AdminSession.apply` requires it.
+- **Cost:** These commands need upgraded servers.
+- **Test:** `test_revocation_that_only_a_proxy_confirms_fails`.
