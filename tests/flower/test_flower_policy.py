@@ -13,6 +13,7 @@ from support.scripted_rounds import (
     create_script,
 )
 
+from layerfair import FairAggregator
 from layerfair.aggregation import AggregationSettings
 
 os.environ["FLWR_TELEMETRY_ENABLED"] = "0"  # Flower reads it on import.
@@ -165,3 +166,16 @@ def test_message_strategy_logs_the_error_of_a_node(monkeypatch, caplog, message_
     rounds = [{0: NoisingClient(), 1: NoisingClient()}]
     list(run_message_strategy(TIED_WEIGHTS, rounds, tied_names=[list(TIED_WEIGHTS)]))
     assert f"client 101 failed in {message_type}: the rows are missing" in caplog.text
+
+
+def test_strategy_keeps_a_bounded_number_of_earlier_connections(monkeypatch):
+    aggregate, removed_ids = FairAggregator.aggregate, []
+
+    def record_removals(*arguments, **options):
+        removed_ids.extend(options.get("removed_member_ids", ()))
+        return aggregate(*arguments, **options)
+
+    monkeypatch.setattr(FairAggregator, "aggregate", record_removals)
+    rounds = [dict.fromkeys((0, number), NoisingClient()) for number in range(1, 7)]
+    assert len(list(run_server_strategy(TIED_WEIGHTS, rounds, tied_names=[]))) == 6
+    assert removed_ids == ["1", "2", "3"]

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from support.cluster import wait_until
 from support.commands import run_command
+from support.members import PerturbedModel
 from support.metadata_cluster import read_metadata
 from support.raw_api import RawApi, assert_no_unexpected_errors, encode_delta, get_update_path
 
@@ -101,7 +102,9 @@ def check_history_constrains_step(client, administrator, model):
 
 def check_training_continues(cluster, expected):
     """The next round has the pending update, the client's saved update and the stored history."""
-    assert list(iterate_versions(cluster.member_kits["Tromsø/2"], None, once=True)) == []
+    assert (
+        list(iterate_versions(cluster.member_kits["Tromsø/2"], PerturbedModel(), once=True)) == []
+    )
     administrator = RawApi(cluster.admin_kit)
     with Client(cluster.member_kits["regular"]) as client:
         base = client.fetch_model()

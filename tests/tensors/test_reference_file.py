@@ -92,6 +92,23 @@ def test_frequent_codes_of_four_digits_stay_exact(shares, dtype):
     assert {5411, 5812} <= set(summarize_column(rows.astype(dtype)).tolist())
 
 
+def test_rare_categories_are_drawn_but_no_rare_amount_is_exact():
+    flags = np.arange(1000) < 20
+    assert summarize_column(flags).tolist() == [False] * 15 + [True]
+    codes = np.repeat([0, 1, 7, 37, 99], [500, 480, 3, 12, 5])
+    assert set(summarize_column(codes).tolist()) == {0, 1, 37, 99}
+    standardized = (flags - flags.mean()) / (1.1 * flags.std())
+    assert summarize_column(standardized)[-1] == 6 != standardized.max()
+    assert summarize_column(437 * flags)[-1] == 384
+
+
+def test_a_drawn_row_of_many_rare_flags_has_about_one():
+    rows = np.eye(100)[np.arange(1000) % 100]
+    reference = build_reference({"x": rows, "id": np.arange(1000)}, "values")
+    drawn = reference.draw_rows(0, np.arange(MAX_ROW_COUNT))["x"]
+    assert drawn.sum(axis=1).mean() == pytest.approx(1, abs=0.1)
+
+
 def test_repeated_row_counts_once_and_the_sample_is_bounded():
     rows = draw_normal(5000, 3)
     expected = build_reference({"x": rows}, "values").quantiles

@@ -9,7 +9,7 @@ import copy
 import inspect
 import logging
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
@@ -75,6 +75,21 @@ class _FairRounds:
         self.aggregator = FairAggregator(weights, **(aggregator_options or {}))
         self.tensor_names = list(weights)
         self.evaluations: dict[str, Evaluation] = {}
+        self._known_ids: dict[str, None] = {}  # The most recently connected ones are last.
+        self._peak_client_count = 0
+        self._removed_ids: list[str] = []
+
+    def record_connections(self, client_ids: Collection[str]) -> None:
+        """Keep at most as many disconnected clients as were ever connected at once.
+
+        Flower's gRPC server gives each connection a new ID, whose last update would otherwise stay.
+        """
+        self._peak_client_count = max(self._peak_client_count, len(client_ids))
+        absent_ids = [item for item in self._known_ids if item not in client_ids]
+        removed_count = max(0, len(absent_ids) - self._peak_client_count)
+        self._removed_ids = [i for i in self._removed_ids if i not in client_ids]
+        self._removed_ids += absent_ids[:removed_count]
+        self._known_ids = dict.fromkeys([*absent_ids[removed_count:], *client_ids])
 
     def record_evaluations(
         self,
@@ -124,10 +139,12 @@ class _FairRounds:
         weights = None
         # A version on which all training diverges leaves only the evaluations that restore it.
         if updates or (self.evaluations and self.aggregator.version > 0):
-            result = self.aggregator.aggregate(updates, self.evaluations)
+            result = self.aggregator.aggregate(
+                updates, self.evaluations, removed_member_ids=self._removed_ids
+            )
             weights = widen_bfloat16({name: result.weights[name] for name in self.tensor_names})
             rejections |= result.rejections
-            self.evaluations = {}
+            self.evaluations, self._removed_ids = {}, []
             for client_id, reason in result.evaluation_rejections.items():
                 logger.warning("ignored the evaluation of client %s: %s", client_id, reason)
         for client_id, reason in rejections.items():
@@ -202,6 +219,7 @@ class FairStrategy(FedAvg):
         else:
             self._rounds.check_base(decode_parameters(parameters))
         instructions = super().configure_fit(server_round, parameters, client_manager)
+        self._rounds.record_connections(dict(client_manager.all()))
         create_config = self.on_evaluate_config_fn
         request = EvaluateIns(parameters, create_config(server_round) if create_config else {})
         self._unrecorded_results = []

@@ -1,5 +1,6 @@
 """Summarize each column of a member's rows by quantiles that disclose no customer's exact value."""
 
+from collections import Counter
 from typing import Any
 
 import numpy as np
@@ -13,6 +14,10 @@ _MAX_CODE_MAGNITUDE = 1000
 _MAX_LONG_CODE_MAGNITUDE = 10_000
 # Any other value stays exact only if this share of the rows has it, as a customer has many.
 _MIN_COMMON_SHARE = 0.25
+# A rare value stays exact only as a whole number below this. Any other keeps a few leading bits.
+_MAX_RARE_CODE_MAGNITUDE, _RARE_VALUE_BIT_COUNT = 100, 3
+# A drawn row then has one rare value on average, however many columns have some.
+_MAX_RARE_VALUE_COUNT = QUANTILE_COUNT
 
 
 def compute_quantiles(array: NDArray[Any]) -> NDArray[Any]:
@@ -20,6 +25,7 @@ def compute_quantiles(array: NDArray[Any]) -> NDArray[Any]:
 
     It is the bin's median if that is a code that several rows share, a common value or not finite,
     so that categories and missing values stay valid. Otherwise it is the bin's coarsened mean.
+    Rare categories then replace some copies of a column's most frequent value.
     """
     columns = array.reshape(len(array), -1).astype(np.float64)
     order = np.argsort(columns, axis=0)
@@ -36,7 +42,49 @@ def compute_quantiles(array: NDArray[Any]) -> NDArray[Any]:
     # A large integer may have no exact float64.
     exact = np.take_along_axis(array.reshape(len(array), -1), order[middle_indexes], axis=0)
     quantiles = np.where(is_exact | ~np.isfinite(medians), exact, means.astype(array.dtype))
+    _insert_rare_values(quantiles, columns)
     return quantiles.reshape(QUANTILE_COUNT, *array.shape[1:])
+
+
+def _insert_rare_values(quantiles: NDArray[Any], columns: NDArray[np.float64]) -> None:
+    """Replace up to a quarter of the copies of each column's mode by values that no quantile has.
+
+    Fraud is often in a rare category, which no drawn row would otherwise have.
+    """
+    values, replacements = quantiles.astype(np.float64), []
+    copy_counts = (values[:, None] == values).sum(axis=0)
+    for column in np.flatnonzero(copy_counts.max(axis=0) >= 4):
+        mode = values[copy_counts[:, column].argmax(), column]
+        indexes = np.flatnonzero(values[:, column] == mode)
+        rare_values = _list_rare_values(columns[:, column], values[:, column])
+        replacements += [
+            (-row_count, column, index, value)
+            for index, (value, row_count) in zip(
+                indexes[: len(indexes) // 4], rare_values, strict=False
+            )
+        ]
+    for _, column, index, value in sorted(replacements)[:_MAX_RARE_VALUE_COUNT]:
+        quantiles[index, column] = value
+    order = np.argsort(quantiles.astype(np.float64), axis=0, kind="stable")
+    quantiles[:] = np.take_along_axis(quantiles, order, axis=0)
+
+
+def _list_rare_values(
+    column: NDArray[np.float64], quantiles: NDArray[np.float64]
+) -> list[tuple[float, int]]:
+    """Return the shared values that `quantiles` omit, with their counts, most frequent first."""
+    values, counts = np.unique(column[np.isfinite(column)], return_counts=True)
+    is_code = (values == np.trunc(values)) & (np.abs(values) < _MAX_RARE_CODE_MAGNITUDE)
+    # A standardized flag is no whole number, and cannot be told from one customer's amount.
+    fractions, exponents = np.frexp(values)
+    leading_bits = np.trunc(np.ldexp(fractions, _RARE_VALUE_BIT_COUNT))
+    values = np.where(is_code, values, np.ldexp(leading_bits, exponents - _RARE_VALUE_BIT_COUNT))
+    is_outside = (values < np.nanmin(quantiles)) | (values > np.nanmax(quantiles))
+    is_rare = (counts >= MIN_BIN_SIZE) & (is_code | is_outside) & ~np.isin(values, quantiles)
+    row_counts = Counter[float]()
+    for value, count in zip(values[is_rare].tolist(), counts[is_rare].tolist(), strict=True):
+        row_counts[value] += count
+    return row_counts.most_common()
 
 
 def _find_long_codes(
