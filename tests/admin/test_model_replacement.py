@@ -16,7 +16,7 @@ from support.raw_api import RawApi, assert_no_unexpected_errors
 from layerfair import Client
 from layerfair.client import StaleUpdateError, UpdateIdConflictError
 from layerfair.client.best_versions import keep_version, load_best_version
-from layerfair.client.member import iterate_versions
+from layerfair.client.member import LocalModel, iterate_versions
 from layerfair.errors import ConfigurationError
 
 SETTINGS = {"round_seconds": 0.05, "evaluation_timeout": 0.2, "step_encoding": "float32"}
@@ -30,7 +30,7 @@ def create_new_weights():
     }
 
 
-class OldDefinition:
+class OldDefinition(LocalModel):
     def load_weights(self, model):
         for name, array in create_small_weights().items():
             array[...] = model.weights[name]
