@@ -211,7 +211,8 @@ from 25 to 40 rounds after a shift starts. Only in `drift-gradual`, whose data i
 ## Equal weights
 
 Weights by rows [let large members decide](bugs/releases-weight-members-by-rows.md). The table has the change from 0.5.0 to equal weights, with the refusal of over k clear falls and the new
-comparison with the initial version. Figures are points on the release, paired on the unused seeds 44000-44004 of `benchmarks/releases.py`, ± a standard error. No task fell beyond noise.
+comparison with the initial version. Figures are points on the release, paired on the unused seeds 44000-44004 of `benchmarks/releases.py`, ± a standard error. Only `fraud` fell by two standard errors, and by less than
+the 2 points by which its runs differ anyway. In two traced runs, no new rule refused one of the later candidates, and most of them lost to the margin for absent members.
 The other tasks were not run. Those with equally many validation rows at every member show no effect of the weights.
 
 | Task | Last mean | Last worst 10% | Worst 10% over the run | Its largest fall |

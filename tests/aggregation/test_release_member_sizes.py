@@ -5,6 +5,7 @@ from statistics import NormalDist
 
 import numpy as np
 import pytest
+from support.known_issues import check_promise, mark_known_issue
 
 from layerfair import Evaluation
 from layerfair.aggregation.fairness_score import summarize_evaluation
@@ -123,3 +124,12 @@ def test_common_fall_of_members_with_one_or_two_fraud_rows_is_refused(metric):
         for alliance in list_alliances(small_share=0, tiny_share=0.4)
     ]
     assert set(outcomes) == {"lost"}
+
+
+@mark_known_issue("without a confusion matrix, all rows count toward the precision of an AUC")
+def test_auc_noise_without_confusion_matrices_decides_nothing():
+    outcomes = set()
+    for alliance in list_alliances(small_share=0, tiny_share=0.4):
+        alliance.has_matrices = False
+        outcomes.add(alliance.decide_candidate("auc", 0.78, 0.75))
+    check_promise(outcomes == {"won"}, outcomes)

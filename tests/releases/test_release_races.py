@@ -111,3 +111,24 @@ async def test_untrained_version_gets_an_attachment_after_a_restore(
     await apply_action(store, change_attachment("preprocessing.json", b"{}"), ORIGIN)
     (revision,) = list_revisions(await store.read(keys.ATTACHMENTS))
     assert revision["first_version"] == first_version
+
+
+@pytest.mark.usefixtures("context")
+async def test_republished_weights_are_not_released_with_later_attachments(store):
+    await apply_action(store, change_attachment("preprocessing.json", b"{}"), ORIGIN)
+    published = replace(PUBLISHED, version=12, lineage=Lineage((LineageEntry(11, 5, "restore"),)))
+    puts = {keys.PUBLISHED: encode_json(published)}
+    for version in (11, 12):
+        key = keys.build_key(keys.VERSIONS, version)
+        puts[key] = encode_json(RetainedVersion(version, MODEL, 0))
+    await store.commit(Transaction(puts=puts))
+
+    async def request_release(version):
+        await apply_action(
+            store, release_version(version, ((), {}), {}), Origin(f"{version}", None)
+        )
+
+    with pytest.raises(RequestError, match="has the weights of version 5"):
+        await request_release(11)
+    for version in (5, 12):
+        await request_release(version)

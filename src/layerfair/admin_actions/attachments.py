@@ -10,6 +10,7 @@ from layerfair.admin_actions.audit import Action, Change
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
 from layerfair.protocol.attachments import Attachment, select_digests, validate_attachment_name
+from layerfair.protocol.lineage import Lineage
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, find_record, get_record, get_revisions
 from layerfair.rounds.releases.records import RETAINED_RANGES, list_retained_releases
@@ -53,12 +54,31 @@ async def read_attachments(metadata: MetadataStore, version: int) -> AttachmentC
     return AttachmentCopy(revisions, {entry.key: entry.value for entry in entries})
 
 
+def _is_untrained(lineage: Lineage, version: int) -> bool:
+    """A restore of a backup renumbers a version. Only training makes a range longer."""
+    return all(len(item) == 1 for item in lineage.list_ancestor_ranges(version))
+
+
+def refuse_later_attachments(snapshot: Snapshot, version: int) -> None:
+    """Raise RequestError if `version` republishes weights that were trained with other files."""
+    lineage = get_record(snapshot, keys.PUBLISHED, Published).lineage
+    if _is_untrained(lineage, version):
+        return
+    ranges, revisions = lineage.list_ancestor_ranges(version), list_revisions(snapshot)
+    trained_version = next(item[-1] for item in ranges if len(item) > 1)
+    if select_digests(revisions, version) != select_digests(revisions, trained_version):
+        raise RequestError(
+            "conflict",
+            f"version {version} has the weights of version {trained_version}, which were trained "
+            "with other attachments; release that version, or one that training has continued",
+        )
+
+
 def _choose_first_version(snapshot: Snapshot) -> int:
     """Return the next version, or a model's untrained first one. No release's files ever change."""
     published = get_record(snapshot, keys.PUBLISHED, Published)
     version = published.version
-    # A restore of a backup renumbers a version. Only training makes a range longer.
-    is_untrained = all(len(item) == 1 for item in published.lineage.list_ancestor_ranges(version))
+    is_untrained = _is_untrained(published.lineage, version)
     is_released = any(release.version == version for release in list_retained_releases(snapshot))
     return version if is_untrained and not is_released else version + 1
 

@@ -4,6 +4,7 @@ import time
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from layerfair.admin_actions.attachments import refuse_later_attachments
 from layerfair.admin_actions.audit import Action, Change
 from layerfair.admin_actions.round_control import VersionChangedError, get_retained_version
 from layerfair.errors import RequestError
@@ -63,6 +64,7 @@ def release_version(
         change = ReleaseChange(snapshot, time.time(), last_known)
         retained = get_retained_version(snapshot, version)
         refuse_aborted_version(retained)
+        refuse_later_attachments(snapshot, version)
         if scores is None:
             raise VersionChangedError(version)
         evaluations, earlier_scores = scores
@@ -72,7 +74,9 @@ def release_version(
         return Change(change.build_transaction().merge(comparison), details)
 
     arguments = {"version": version, **promotion_details}
-    return Action("model.release", arguments, [*CHANGE_RANGES, version_key], plan_change)
+    return Action(
+        "model.release", arguments, [*CHANGE_RANGES, version_key, keys.ATTACHMENTS], plan_change
+    )
 
 
 def release_candidate(number: int, last_known: LastKnownByVersion) -> Action:
