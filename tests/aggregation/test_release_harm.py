@@ -155,7 +155,7 @@ def test_tie_after_clipping_does_not_skip_the_protection_of_one_member():
 @pytest.mark.parametrize("harmed_count", [2, 3])
 def test_unharmed_members_without_the_metric_do_not_hide_the_harmed_ones(harmed_count):
     outcomes = list_outcomes(
-        (10, create_summary(0.3, 0.99, 0.92), create_summary(0.3, 0.99, 0.9)),
+        (12, create_summary(0.3, 0.99, 0.92), create_summary(0.3, 0.99, 0.9)),
         (harmed_count, create_summary(0.3, 0.5), create_summary(0.3, 1.0)),
         (10 - harmed_count, create_summary(0.3, 1.0), create_summary(0.3, 1.0)),
     )
