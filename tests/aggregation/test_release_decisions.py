@@ -381,3 +381,14 @@ def test_winner_names_a_harmed_member_until_its_score_is_regained(fallen_score):
         harmed_ids.append(decision.harmed_member_ids)
         release = candidate
     assert harmed_ids == [("m0",), ("m0",), ()]
+
+
+@pytest.mark.parametrize("fallen_score", [-0.4, np.nan])
+def test_fall_that_was_repaired_during_an_absence_ends(fallen_score):
+    decisions = Decisions(release := np.full(40, 0.6), report_loss, 1000)
+    for own_score, absent in ((fallen_score, ()), (0.6, [0]), (0.6, ())):
+        candidate = np.append(own_score, release[1:] + 0.05)
+        attempts = (decisions.decide_candidate(candidate, release, absent) for _ in range(4))
+        decision = next(attempt for attempt in attempts if attempt.outcome == "won")
+        release = candidate
+    assert decision.harmed_member_ids == ()

@@ -171,6 +171,20 @@ def test_refused_promotion_leaves_the_champions_attachments(cluster):
     assert fetch_attachments(admin) == {"old.json": b"1"}
 
 
+def test_promotion_names_a_member_for_which_the_challenger_is_clearly_worse(cluster):
+    admin = cluster.admin_kit
+    add_model(cluster, "wide", "--challenges", "default")
+    run_command(admin, "model", "release", 0, "--model", "wide")
+    accuracies = [(0.8, 0.95), (0.7, 0.5), (0.7, 0.5)]
+    for kit, pair in zip(cluster.member_kits.values(), accuracies, strict=True):
+        assert compare_challenger(
+            kit, "wide", lambda name, _, pair=pair: Evaluation(0.5, pair[name == "default"], 10_000)
+        )
+    assert "clearly worse for member-001" in run_command(admin, "models", "promote", "wide")
+    assert read_json(admin, "report", "--release")["harmed_member_ids"] == ["member-001"]
+    assert "member-001" not in json.dumps(read_json(admin, "audit")[-1])
+
+
 def test_model_card_and_audit_log_name_a_promotion_and_its_scores(cluster, tmp_path):
     admin, kit = cluster.admin_kit, cluster.member_kits["member-001"]
     add_model(cluster, "wide", "--challenges", "default")

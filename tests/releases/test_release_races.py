@@ -12,6 +12,8 @@ from layerfair.admin_actions.attachments import change_attachment, list_revision
 from layerfair.admin_actions.audit import Origin, apply_action
 from layerfair.admin_actions.releases import release_version
 from layerfair.admin_actions.round_control import request_rollback
+from layerfair.aggregation.paired_comparison import MemberFall
+from layerfair.aggregation.releases import ReleaseState
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.protocol.lineage import Lineage, LineageEntry
@@ -132,3 +134,13 @@ async def test_republished_weights_are_not_released_with_later_attachments(store
         await request_release(11)
     for version in (5, 12):
         await request_release(version)
+
+
+@pytest.mark.usefixtures("context")
+@pytest.mark.parametrize(("earlier_version", "is_listed"), [(4, True), (5, False)])
+async def test_only_a_version_from_before_a_fall_ends_it(store, earlier_version, is_listed):
+    state = ReleaseState(falls={MEMBER_IDS[0]: MemberFall("auc", 0.9, -5, earlier_version)})
+    await store.commit(Transaction(puts={keys.DECISION_STATE: encode_json(state)}))
+    await apply_action(store, release_version(5, ((), {}), {}), ORIGIN)
+    results = await read_record(store, keys.build_key(keys.RELEASE_RESULTS, 1), ReleaseResults)
+    assert bool(results.harmed_member_ids) == is_listed

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 from layerfair.admin_actions.attachments import refuse_later_attachments
@@ -11,6 +12,7 @@ from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.aborts import refuse_aborted_version
+from layerfair.rounds.comparisons import StoredComparison, record_promotion_falls
 from layerfair.rounds.last_known import LastKnown, LastKnownByVersion
 from layerfair.rounds.records import Published, StoredEvaluation, get_record, get_revisions
 from layerfair.rounds.releases.records import PROMOTION_SCORES_SEPARATOR, CandidateResults, Release
@@ -49,9 +51,11 @@ def release_version(
     scores: VersionScores | None,
     last_known: LastKnownByVersion,
     promotion: Mapping[str, Any] | None = None,
+    comparisons: Sequence[StoredComparison] = (),
 ) -> Action:
     """Release `version`, with a report of its `scores`, which are None if it was not retained.
 
+    `comparisons` are those of the challenger's release, in a `promotion`.
     Retention deletes the key that this compares, so a released model is never collected.
     """
     version_key = keys.build_key(keys.VERSIONS, version)
@@ -68,6 +72,11 @@ def release_version(
         if scores is None:
             raise VersionChangedError(version)
         evaluations, earlier_scores = scores
+        if (current := change.releases.current) and comparisons:
+            compared = [item for item in comparisons if item.digests[1] == current.model.digest]
+            state = change.decision_state
+            falls = record_promotion_falls(state.falls, compared, change.primary_metric)
+            change.decision_state = replace(state, falls=falls, winner=None)
         release = change.add_release(retained, evaluations, "administrator", reason, earlier_scores)
         comparison = Transaction(get_revisions(snapshot, version_key))
         details = _describe_release(release) | promotion_details

@@ -1,12 +1,13 @@
 """Find the losses that the clipped gains in the deciding metric do not show."""
 
-import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from layerfair.aggregation.paired_comparison import (
     SCORE_TOLERANCE,
+    MemberFall,
     Metric,
     PairedEvaluation,
     ScorePairs,
@@ -23,8 +24,6 @@ from layerfair.aggregation.records import FloatArray
 
 # The share of a clear change that members without the deciding metric may lose on average.
 _TOLERATED_SHARE = 0.2
-# In clear changes: the whole range of a score, which is also what a failed evaluation costs.
-_MAX_FALL = 20.0
 # These favour a model that never predicts a rare class.
 _UNBALANCED_METRICS = ("accuracy", "loss")
 
@@ -156,24 +155,37 @@ def list_failing_members(evaluations: Mapping[str, PairedEvaluation]) -> list[st
 
 
 def record_falls(
-    falls: Mapping[str, float],
+    falls: Mapping[str, MemberFall],
     evaluations: Mapping[str, PairedEvaluation],
-    groups: Iterable[tuple[ScorePairs, FloatArray | float]],
-) -> dict[str, float]:
-    """Return `ReleaseState.falls` after a win. Each group has scores and their excused loss.
+    compared: Sequence[ScorePairs],
+    outlier_limit: int,
+    primary_metric: Metric,
+) -> dict[str, MemberFall]:
+    """Return `ReleaseState.falls` after a win. The last of `compared` is the deciding metric.
 
-    A fall lasts until later releases have regained all but one clear change of it.
+    A fall ends once all but one clear change is regained: by the paired gains, which new data does
+    not affect, or by the score itself, which includes the gains during an absence.
     """
-    changes: dict[str, float] = {}
-    new_falls = dict.fromkeys(list_failing_members(evaluations), -_MAX_FALL)
-    for member_id, pair in evaluations.items():
-        if pair.release and pair.release.loss is None and pair.candidate.loss is not None:
-            changes[member_id] = math.inf
-    for pairs, excused_loss in groups:
+    recorded = {
+        key: fall
+        for key, fall in falls.items()
+        if fall.metric or key not in evaluations or evaluations[key].candidate.loss is None
+    }
+    groups = list_uncompared_groups(evaluations, compared[-1], outlier_limit, primary_metric)
+    pending_ids = set(recorded)
+    for pairs, excused_loss in [(p, np.zeros_like(p.gains)) for p in compared] + groups:
         unit = max(compute_clear_change(pairs), SCORE_TOLERANCE)
-        gains = dict(zip(pairs.member_ids, (pairs.gains / unit).tolist(), strict=True))
-        changes = gains | changes
-        new_falls |= {key: gains[key] for key in list_falling_members(pairs, excused_loss)}
-    totals = {key: fall + changes.get(key, 0.0) for key, fall in falls.items()}
-    totals |= {key: falls.get(key, 0.0) + fall for key, fall in new_falls.items()}
-    return {key: max(total, -_MAX_FALL) for key, total in sorted(totals.items()) if total < -1}
+        falling_ids = set(list_falling_members(pairs, excused_loss))
+        columns = (pairs.candidate.tolist(), pairs.release.tolist())
+        for key, score, earlier_score in zip(pairs.member_ids, *columns, strict=True):
+            change = (score - earlier_score) / unit
+            if key in pending_ids:
+                pending_ids.remove(key)
+                fall = recorded.pop(key)
+                is_regained = fall.metric == pairs.metric and score >= fall.earlier_score - unit
+                if not is_regained and fall.change + change < -1:
+                    recorded[key] = replace(fall, change=fall.change + change)
+            if key in falling_ids:
+                recorded.setdefault(key, MemberFall(pairs.metric, earlier_score, change))
+    failures = dict.fromkeys(list_failing_members(evaluations), MemberFall(None))
+    return dict(sorted((failures | recorded).items()))

@@ -64,6 +64,19 @@ class MemberScore:
 
 
 @dataclass(frozen=True)
+class MemberFall:
+    """By a member's own evaluations, the release is clearly worse than an earlier one."""
+
+    # None if the member's evaluation of the release failed.
+    metric: Metric | None
+    # Its score of that earlier release, and the sum of its paired gains since, in clear changes.
+    earlier_score: float = 0.0
+    change: float = 0.0
+    # The version of that earlier release. Only the servers record it.
+    earlier_version: int | None = None
+
+
+@dataclass(frozen=True)
 class Winner:
     """The values from which later margins are measured, once a winning candidate is released."""
 
@@ -72,7 +85,7 @@ class Winner:
     missed_counts: dict[str, int]
     absence_cost: float
     # The `ReleaseState.falls` once it is released.
-    falls: dict[str, float] = field(default_factory=dict)
+    falls: dict[str, MemberFall] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

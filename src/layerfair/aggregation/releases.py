@@ -26,6 +26,7 @@ from layerfair.aggregation.member_harm import (
 from layerfair.aggregation.paired_comparison import (
     MAX_MISSED_COUNT,
     SCORE_TOLERANCE,
+    MemberFall,
     MemberScore,
     Metric,
     ScorePairs,
@@ -89,9 +90,8 @@ class ReleaseState:
     unscored_members: dict[str, MemberScore] = field(default_factory=dict)
     # The latest winner, unless it has been released.
     winner: Winner | None = None
-    # For each member that the release serves clearly worse than an earlier one did, by its own
-    # evaluations: the sum of its gains since then, in clear changes.
-    falls: dict[str, float] = field(default_factory=dict)
+    # The members that the release serves clearly worse than an earlier one did.
+    falls: dict[str, MemberFall] = field(default_factory=dict)
 
     @property
     def is_decline_confirmed(self) -> bool:
@@ -165,7 +165,7 @@ def restart_absence_margin(state: ReleaseState) -> ReleaseState:
     counts = {key: member.missed_count for key, member in known.items()}
     outlier_limit = compute_outlier_limit(len(state.members))
     absence_cost = estimate_absence_cost(state.members, outlier_limit) if state.members else 0.0
-    return release_winner(replace(state, winner=Winner({}, counts, absence_cost)))
+    return release_winner(replace(state, winner=Winner({}, counts, absence_cost, state.falls)))
 
 
 def _count_missed_candidate(
@@ -338,8 +338,7 @@ def _compare_models(
         if result and result.has_won:
             scores = dict(zip(pairs.member_ids, pairs.candidate.tolist(), strict=True))
             counts = {key: m.missed_count for key, m in known.items() if m.missed_count}
-            groups = list_uncompared_groups(measured, compared[-1], outlier_limit, primary_metric)
-            falls = record_falls(state.falls, measured, [*((p, 0.0) for p in compared), *groups])
+            falls = record_falls(state.falls, measured, compared, outlier_limit, primary_metric)
             state = replace(state, winner=Winner(scores, counts, absence_cost, falls))
     elif result and result.has_won:
         state = replace(state, winner=None)

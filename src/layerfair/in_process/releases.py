@@ -205,7 +205,6 @@ class ReleaseTracker:
             record.release = ReleaseReference(release.number + 1, version)
             record.rollback_release_number = record.release.number
             record.apply_event(ReleaseAdded(record.latest_version))
-            record.state = replace(record.state, falls={})
             self._models["release"] = weights
 
     def add_version(

@@ -2,13 +2,15 @@
 
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from layerfair._support.serialization import encode_json
+from layerfair.aggregation.member_harm import record_falls
 from layerfair.aggregation.paired_comparison import (
+    MemberFall,
     PairedEvaluation,
     ScorePairs,
     collect_score_pairs,
@@ -121,6 +123,21 @@ def plan_comparison(
 def list_current_comparisons(snapshot: Snapshot, releases: ReleasePair) -> list[StoredComparison]:
     stored = list_records(snapshot, keys.COMPARISONS, StoredComparison)
     return [item for item in stored if item.is_current(releases)]
+
+
+def record_promotion_falls(
+    falls: Mapping[str, MemberFall], comparisons: Sequence[StoredComparison], primary_metric: str
+) -> dict[str, MemberFall]:
+    """Return the champion's `ReleaseState.falls` once the challenger is its release."""
+    evaluations = {
+        item.challenger.member_id: item.summarize()
+        for item in comparisons
+        if item.challenger.sample_count
+    }
+    if not (all_pairs := list_score_pairs(evaluations, 1, primary_metric)):
+        return dict(falls)
+    outlier_limit = compute_outlier_limit(len(evaluations))
+    return record_falls(falls, evaluations, all_pairs[:1], outlier_limit, primary_metric)
 
 
 def summarize_comparisons(

@@ -211,7 +211,6 @@ class ReleaseChange:
             steps = ()
             if origin == "administrator":
                 self._advance_absence_margin(source.version, last_candidate)
-            self.decision_state = replace(self.decision_state, falls={})  # No member compared it.
         else:  # Members find their local tensors for a restored release by this number.
             release = replace(
                 release,
@@ -219,6 +218,7 @@ class ReleaseChange:
                 is_restored_rollback=origin == "backup" and source.is_from_rollback,
                 is_aborted=source.is_aborted,
             )
+        self._date_falls(source)
         missing_ids = _list_missing_ids(self.snapshot, evaluations)
         results = ReleaseResults(
             release,
@@ -248,6 +248,15 @@ class ReleaseChange:
         )
         self.apply_event(ReleaseAdded(version))
         return release
+
+    def _date_falls(self, source: Candidate | Release | RetainedVersion) -> None:
+        """Date the new falls. Without a comparison, only a version from before a fall ends it."""
+        version, falls = self.releases.current.version if self.releases.current else 0, {}
+        for member_id, fall in self.decision_state.falls.items():
+            earlier_version = version if fall.earlier_version is None else fall.earlier_version
+            if not isinstance(source, RetainedVersion) or source.version > earlier_version:
+                falls[member_id] = replace(fall, earlier_version=earlier_version)
+        self.decision_state = replace(self.decision_state, falls=falls)
 
     def _advance_absence_margin(self, version: int, last_candidate: Candidate | None) -> None:
         """Measure the margin from the last candidate or winner, unless `version` precedes both."""

@@ -31,6 +31,7 @@ from layerfair.config import SERIAL_PATTERN, parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.comparisons import StoredComparison
 from layerfair.rounds.credentials import NamedCredential, list_named_credentials
 from layerfair.rounds.erasures import ERASED_HASH_RANGE, list_erased_hashes
 from layerfair.rounds.last_known import LastKnownByVersion
@@ -59,7 +60,7 @@ from layerfair.server.api.access import CALLER, get_origin
 from layerfair.server.api.best_version import read_best_version
 from layerfair.server.api.downloads import send_model
 from layerfair.server.api.parsing import get_query_integer, parse_integer, read_json_object
-from layerfair.server.api.served_model import get_model_context
+from layerfair.server.api.served_model import SERVED_MODELS, get_model_context
 from layerfair.server.model_context import ModelContext
 from layerfair.server.node import NODE
 from layerfair.tensors.model_file import describe_schema
@@ -364,6 +365,15 @@ async def export_weights(
     return await send_model(request, selection, range(offset, size) if offset else None)
 
 
+async def _read_comparisons(request: web.Request, challenger_name: str) -> list[StoredComparison]:
+    """Return the members' comparisons of that model's current release."""
+    metadata = (await request.app[SERVED_MODELS].read_model(challenger_name)).context.metadata
+    snapshot = await metadata.read(keys.RELEASES, keys.build_range(keys.COMPARISONS))
+    release = get_releases(snapshot).current
+    stored = list_records(snapshot, keys.COMPARISONS, StoredComparison)
+    return [item for item in stored if release and item.digests[0] == release.model.digest]
+
+
 @routes.post("/v1/admin/releases")
 async def add_release(request: web.Request) -> web.Response:
     context, body = (
@@ -380,8 +390,12 @@ async def add_release(request: web.Request) -> web.Response:
         if body.version is None:
             return release_candidate(body.candidate or 0, last_known)
         scores = await _read_scores(context, body.version)
-        promotion = body.promotion.model_dump() if body.promotion else None
-        return release_version(body.version, scores, last_known, promotion)
+        if body.promotion is None:
+            return release_version(body.version, scores, last_known)
+        # An erasure does not search nested objects in the audit log.
+        promotion = body.promotion.model_dump(exclude={"comparison": {"harmed_member_ids"}})
+        comparisons = await _read_comparisons(request, body.promotion.challenger_name)
+        return release_version(body.version, scores, last_known, promotion, comparisons)
 
     await apply_release_action(context, create_action, origin := parse_origin(request))
     return web.json_response(

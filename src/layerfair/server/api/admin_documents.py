@@ -1,5 +1,6 @@
 """The bodies of the administrator's routes. These types also generate their OpenAPI schemas."""
 
+from operator import not_
 from typing import Annotated
 
 from pydantic import AfterValidator, BaseModel, ConfigDict, Field
@@ -97,6 +98,11 @@ class Comparison(BaseModel):
     eligible_member_count: Count = Field(description="For the champion.")
     compared_member_count: Count = Field(description="Those that scored both on at least one row.")
     result: ComparisonResult | None
+    harmed_member_ids: list[str] = Field(
+        default=[],
+        exclude_if=not_,
+        description="Those for which the challenger is clearly worse. Omitted if there are none.",
+    )
 
 
 class Promotion(RequestBody):

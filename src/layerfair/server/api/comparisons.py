@@ -112,12 +112,14 @@ async def get_comparison(request: web.Request) -> web.Response:
     stored = comparisons.list_current_comparisons(models.challenger, releases) if releases else []
     current = [item for item in stored if item.challenger.member_id in member_ids]
     challenger, champion = (get_releases(s).current for s in (models.challenger, models.champion))
+    metric = get_primary_metric(models.champion)
     comparison = Comparison(
         champion_name=models.champion_name,
         challenger_release=challenger.number if challenger else None,
         champion_release=champion.number if champion else None,
         eligible_member_count=len(champion_ids),
         compared_member_count=sum(item.challenger.sample_count > 0 for item in current),
-        result=comparisons.summarize_comparisons(current, get_primary_metric(models.champion)),
+        result=comparisons.summarize_comparisons(current, metric),
+        harmed_member_ids=list(comparisons.record_promotion_falls({}, current, metric)),
     )
     return web.json_response(body=encode_json(comparison))
