@@ -117,6 +117,10 @@ def test_replacement_revocation_and_differencing(tmp_path):
         with StatisticsClient(kits[3]) as client:  # One changed value is a difference too.
             (table := create_table(3)).loc[0, "amount"] = 1e6
             client.contribute_table("second", table)
+            with pytest.raises(ApiError, match="the values of 'member-004' multiply"):
+                admin.publish_result("second")
+            table.loc[0, "amount"] = 100
+            client.contribute_table("second", table, replace=True)
         with pytest.raises(ApiError, match="in column 'amount', the difference"):
             admin.publish_result("second")
         contribute(kits[3], "second", 3, replace=True)

@@ -177,3 +177,21 @@ def test_last_record_may_name_the_merchant_total(tmp_path):
         tmp_path, [["merchant", "amount"], ["Acme", 5], ["Bob", 9], ["TOTAL", 7]], ","
     )
     assert read_table(path, ["amount"])["amount"].tolist() == [5, 9, 7]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_signed_values_that_equal_a_running_sum_are_records(tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    table = pd.DataFrame(generator.integers(-1, 2, (3000, 12))).add_prefix("x")
+    table = table.mask(generator.random(table.shape) < 0.005)
+    table.iloc[-1, 1:] = None
+    table.to_csv(path := tmp_path / "table.csv", index_label="id")
+    np.testing.assert_array_equal(read_table(path, ["x0"])["x0"], table["x0"])
+
+
+def test_total_beside_means_is_refused(tmp_path):
+    table = pd.DataFrame(np.random.default_rng(0).gamma(4, 25, (50, 3)).round(2), columns=[*"abc"])
+    table.loc[50] = [table["a"].sum(), *table[["b", "c"]].mean()]
+    table.to_csv(path := tmp_path / "table.csv", index=False)
+    with pytest.raises(ConfigurationError, match=r"row 52 .* looks like a summary"):
+        read_table(path, [*"abc"])

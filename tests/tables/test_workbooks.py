@@ -118,7 +118,7 @@ def test_sheet_that_may_continue_the_table_is_refused(save_workbook, header):
 
 def test_labels_come_from_the_sheet_of_the_features(save_workbook):
     dictionary = [["Field", "Description"], *([name, "See the standard"] for name in HEADER)]
-    pivot = [["channel", "Sum of amount"], ["web", 198]]
+    pivot = [["channel", "amount", "Count"], ["web", 198, 12]]
     path = save_workbook(create_workbook(dictionary, pivot, [HEADER, *RECORDS]))
     features, labels = PREPROCESSING.transform_with_labels(path, "fraud")
     assert np.column_stack([features[:, 0], labels]).tolist() == [row[1::2] for row in RECORDS]

@@ -41,6 +41,7 @@ class Scorer:
 
         self.path = Path(path)
         options = onnxruntime.SessionOptions()
+        options.log_severity_level = 4  # Each error is also raised.
         options.add_session_config_entry("session.intra_op.allow_spinning", "0")
         try:
             self._session = onnxruntime.InferenceSession(

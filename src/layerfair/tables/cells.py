@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from layerfair.errors import ConfigurationError
 from layerfair.tables.sheets import NumberCell
 
-_MISSING_NUMBERS = ("", "na", "n/a", "#n/a", "nan", "null", "none")
+MISSING_NUMBERS = ("", "na", "n/a", "#n/a", "nan", "null", "none")
 _INTEGER_AS_FLOAT = re.compile(r"(-?[0-9]+)\.0")
 _SEPARATORS = ",. '\u2019\u00a0\u202f"
 _DIGIT_CLASSES = str.maketrans("23456789", "11111111")
@@ -42,7 +42,7 @@ _POINT_NUMBER, _COMMA_NUMBER = map(_build_number_pattern, ".,")
 @lru_cache(2**14)
 def _classify_number(text: str) -> _Kind:
     text = text.strip().lower().replace("\u2212", "-")
-    if text in _MISSING_NUMBERS:
+    if text in MISSING_NUMBERS:
         return _Kind.MISSING
     # Spreadsheets' accounting format writes 0 as $ -, and -7 as ($7.00) or $ (7.00).
     if text == "false" or re.fullmatch(r"\$ *-", text):

@@ -71,15 +71,13 @@ def read_frame_columns(frame: pd.DataFrame, request: ColumnRequest) -> Columns:
 
     def list_cells(name: str, has_numbers: bool = False) -> list[str]:
         series = frame.iloc[:, indexes[name]]
-        # A Series would convert float32 to Python's float, whose text has more digits.
-        cells = series.to_numpy() if series.dtype == np.float32 else series
         return [
             ""
             if is_missing
             else create_number_cell("", cell)
             if has_numbers and isinstance(cell, int | float)
             else str(cell)
-            for cell, is_missing in zip(cells, series.isna(), strict=True)
+            for cell, is_missing in zip(series, series.isna(), strict=True)
         ]
 
     columns = [NumberColumn(name, request.decimal) for name in request.numeric]

@@ -9,6 +9,7 @@ from typing import Self
 
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.statistics import normalize_column_name
+from layerfair.tables.cells import MISSING_NUMBERS
 from layerfair.tables.sheets import Row, Sheet
 
 _SAMPLE_ROW_COUNT = 1000
@@ -30,7 +31,7 @@ def _is_numeric(cell: str) -> bool:
     return classify_text(cell)[:2] == (True, False)
 
 
-def _normalize_row(row: Row) -> tuple[str, ...]:
+def normalize_row(row: Row) -> tuple[str, ...]:
     cells = list(map(normalize_column_name, row))
     while cells and not cells[-1]:
         cells.pop()
@@ -74,6 +75,8 @@ class RecordProfile:
         index, cell = next((index, cell) for index, cell in enumerate(row) if cell.strip())
         if index >= len(self.columns) or not self.columns[index]:
             return count_filled_cells(row) == 1
+        if cell.strip().lower() in MISSING_NUMBERS:
+            return False
         has_digit, has_letter, has_space = text_class = classify_text(cell)
         is_new_class = text_class not in self.text_classes[index]
         if count_filled_cells(row) == 1 and self.filled_count > 2:
@@ -103,12 +106,10 @@ def iterate_records(sheet: Sheet) -> Iterator[tuple[int, Row]]:
     Blank rows, and repetitions of the header and the titles, are skipped.
     """
     header, delimiter = sheet.header, sheet.delimiter
-    sample, width = (
-        list(islice(sheet.rows, _SAMPLE_ROW_COUNT)),
-        len(names := _normalize_row(header)),
-    )
-    skipped_rows = {names, *map(_normalize_row, sheet.titles if width > 1 else ())}
-    records = [row for row in sample if _normalize_row(row) not in skipped_rows]
+    sample = list(islice(sheet.rows, _SAMPLE_ROW_COUNT))
+    width = len(names := normalize_row(header))
+    skipped_rows = {names, *map(normalize_row, sheet.titles if width > 1 else ())}
+    records = [row for row in sample if normalize_row(row) not in skipped_rows]
     profile = RecordProfile.from_rows(records)
     for number, row in enumerate(sheet.titles, 1):
         if 2 * count_filled_cells(row) > width > 1 and profile.matches(row):
@@ -124,7 +125,7 @@ def iterate_records(sheet: Sheet) -> Iterator[tuple[int, Row]]:
         if not (text := "".join(row)) or text.isspace():
             continue
         if normalize_column_name(row[0]) in first_cells:
-            if (cells := _normalize_row(row)) in skipped_rows:
+            if (cells := normalize_row(row)) in skipped_rows:
                 continue
             if sorted(cells) == sorted(names):
                 raise ConfigurationError(

@@ -18,8 +18,9 @@ _SUMMARY_LABEL = re.compile(r"\s*((grand |sub)?totals?|sum):?\s*", re.IGNORECASE
 _RELATIVE_TOLERANCE = 1e-4
 # A record can equal a sum of few terms, or a small multiple of the column's resolution, by chance.
 _MIN_TERM_COUNT, _MIN_LONG_TERM_COUNT, _MIN_RESOLUTION_MULTIPLE = 3, 10, 1000
+_MAX_FRACTION_RESOLUTION = 0.01  # Few values lie further apart than their last digit.
 _MAX_RARE_SHARE = 0.01
-_DIGIT, _LETTER = 4, 2
+_CODE, _WORDS, _OTHER = range(3)
 _FOOTER_ROW_COUNT, _MIN_ROW_COUNT_ABOVE_FOOTER = 3, 20
 
 Mask = NDArray[np.bool_]
@@ -37,6 +38,13 @@ def _is_rare(counts: NDArray[np.int64], row_count: int) -> Mask:
     return counts - 1 <= _MAX_RARE_SHARE * row_count
 
 
+def _classify_first_cell(cell: str) -> int:
+    has_digit, has_letter, has_space = classify_text(cell)
+    if has_letter and (has_space or (not has_digit and (cell.istitle() or cell.isupper()))):
+        return _WORDS
+    return _CODE if has_digit else _OTHER
+
+
 class RowLayout:
     """Collects what distinguishes a summary from a record, apart from its numbers."""
 
@@ -44,44 +52,53 @@ class RowLayout:
         self.labels: dict[int, str] = {}
         """By row index: a first filled cell such as "Total"."""
         self.empty_blocks: list[Mask] = []
-        self._first_cell_classes = bytearray()
+        self._first_cell_kinds = bytearray()
 
     def add_rows(self, rows: Sequence[Row], is_empty: Mask) -> None:
         self.empty_blocks.append(is_empty)
         for row in rows:
             if _SUMMARY_LABEL.fullmatch(label := next(filter(None, row), "")):
-                self.labels[len(self._first_cell_classes)] = label
-            has_digit, has_letter, has_space = classify_text(row[0])
-            self._first_cell_classes.append(_DIGIT * has_digit | _LETTER * has_letter | has_space)
+                self.labels[len(self._first_cell_kinds)] = label
+            self._first_cell_kinds.append(_classify_first_cell(row[0]))
 
-    def find_labeled_rows(self) -> Mask:
-        """Mark the rows with a label, or with words where nearly all rows start with a code."""
-        classes = np.frombuffer(self._first_cell_classes, np.uint8)
-        counts, is_labeled = np.bincount(classes), np.zeros(len(classes), bool)
-        if len(classes) > _MIN_LONG_TERM_COUNT and counts.argmax() & _DIGIT:
-            is_labeled = _is_rare(counts, len(classes))[classes] & (classes & _LETTER > 0)
+    def classify_first_cells(self) -> tuple[Mask, Mask]:
+        """Mark the rows that start with a code, as most rows do, and those that have a label.
+
+        Words are a label too, where nearly all rows start with a code.
+        """
+        kinds = np.frombuffer(self._first_cell_kinds, np.uint8)
+        has_code, is_labeled = kinds == _CODE, kinds == _WORDS
+        has_code &= 2 * has_code.sum() > len(kinds)
+        is_labeled &= has_code.sum() >= _MIN_LONG_TERM_COUNT
+        is_labeled &= _is_rare(is_labeled.sum(), len(kinds))
         is_labeled[list(self.labels)] = True
-        return is_labeled
+        return has_code, is_labeled
 
 
 def find_summary_row(columns: Iterable[NDArray[np.float64]], layout: RowLayout) -> int | None:
     """Return the index of a summary, given the values of the numeric columns.
 
-    At least half of its numbers are sums, and the row differs from records in another respect.
+    As a rule, half of its numbers are sums, and the row differs from records in another respect.
     """
-    is_empty, is_labeled = np.concatenate(layout.empty_blocks), layout.find_labeled_rows()
+    is_empty = np.concatenate(layout.empty_blocks)
+    has_code, is_labeled = layout.classify_first_cells()
     row_count, column_count = is_empty.shape
     is_used = ~is_empty.all(axis=0)
-    gap_counts = is_empty[:, is_used & _is_rare(is_empty.sum(axis=0), row_count)].sum(axis=1)
+    is_usually_filled = is_used & _is_rare(is_empty.sum(axis=0), row_count)
+    gap_counts = is_empty[:, is_usually_filled].sum(axis=1)
+    is_marked = is_labeled | (is_empty[:, 0] & is_usually_filled[0])
     has_empty_cell = is_empty[:, is_used].any(axis=1)
     indexes = np.arange(row_count)
     is_footer = indexes >= row_count - _FOOTER_ROW_COUNT
     is_outer = is_footer | (indexes == 0)
-    tested_counts, match_counts = np.zeros((2, 3, row_count), np.int16)
-    is_improbable, is_largest = np.zeros((3, row_count), bool), np.zeros(row_count, bool)
+    tested_counts, match_counts, dominant_counts = np.zeros((3, 3, row_count), np.int16)
+    is_improbable = np.zeros((3, row_count), bool)
+    is_summary, is_largest = np.zeros((2, row_count), bool)
     for column in columns:
         magnitudes = np.abs(values := np.nan_to_num(column))
-        resolution = np.diff(np.unique(np.append(values, 0))).min(initial=np.inf)
+        is_fractional = values % 1 != 0
+        max_resolution = _MAX_FRACTION_RESOLUTION if is_fractional.any() else np.inf
+        resolution = np.diff(np.unique(np.append(values, 0))).min(initial=max_resolution)
         is_precise = magnitudes >= _MIN_RESOLUTION_MULTIPLE * resolution
         reductions = zip(
             _accumulate(np.add, values),
@@ -90,21 +107,27 @@ def find_summary_row(columns: Iterable[NDArray[np.float64]], layout: RowLayout) 
             strict=True,
         )
         for kind, (sums, term_counts, maxima) in enumerate(reductions):
-            is_tested = (values != 0) & (term_counts >= 2)
+            is_tested, is_dominant = (values != 0) & (term_counts >= 2), magnitudes > maxima
             is_match = is_tested & (np.abs(values - sums) <= _RELATIVE_TOLERANCE * magnitudes)
             tested_counts[kind] += is_tested
             match_counts[kind] += is_match
-            is_dominant, is_long = magnitudes > maxima, term_counts >= _MIN_LONG_TERM_COUNT
+            is_long, is_end = term_counts >= _MIN_LONG_TERM_COUNT, is_outer & (kind == 2)
+            # Sums of signed values often equal a record, and those of small integers may.
             is_improbable[kind] |= is_match & (
-                is_labeled
-                | ((gap_counts > 0) & ((term_counts >= _MIN_TERM_COUNT) | is_precise))
-                | (is_dominant & is_precise & (is_long | has_empty_cell | is_outer & (kind == 2)))
-                | (is_outer & is_long & (is_dominant | is_precise))
+                (is_marked & (is_dominant | is_precise | is_fractional | is_end))
+                | (is_dominant & is_precise & (is_long | is_end | has_empty_cell))
+                | (is_dominant & is_long & (is_end | (gap_counts > 0)))
+                | (is_end & is_long & is_precise)
             )
+            is_summary |= is_match & is_dominant & is_precise & is_long & is_end
+            dominant_counts[kind] += is_match & is_dominant & (term_counts >= _MIN_TERM_COUNT)
         is_largest |= is_dominant & (term_counts >= 2)
-    is_summary = (is_improbable & (2 * match_counts >= tested_counts)).any(axis=0)
+    is_improbable |= (dominant_counts >= 2) & (is_outer | has_empty_cell)
+    is_summary |= (is_improbable & (2 * match_counts >= tested_counts)).any(axis=0)
     # A footer can also hold means, counts, or the sums of other rows than the file has.
-    is_summary |= is_footer & is_labeled & (is_largest | has_empty_cell)
+    is_summary |= (
+        is_footer & is_labeled & (is_largest | (gap_counts > 0) | has_code.any() & has_empty_cell)
+    )
     if row_count > _MIN_ROW_COUNT_ABOVE_FOOTER:
-        is_summary[-1] |= gap_counts[-1] >= max(2, column_count / 3)
+        is_summary[-1] |= not has_code[-1] and gap_counts[-1] >= max(2, column_count / 3)
     return int(np.argmax(is_summary)) if is_summary.any() else None

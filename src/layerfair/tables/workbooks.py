@@ -15,7 +15,7 @@ from openpyxl.cell.read_only import EMPTY_CELL
 from openpyxl.utils import range_boundaries
 
 from layerfair.errors import ConfigurationError
-from layerfair.tables.records import RecordProfile, count_filled_cells
+from layerfair.tables.records import RecordProfile, count_filled_cells, normalize_row
 from layerfair.tables.sheets import (
     MAX_HEADER_ROW_NUMBER,
     Row,
@@ -111,6 +111,20 @@ def _find_merged_ranges(sheet: Any) -> list[tuple[int, int, int, int]]:
     return sorted(range_boundaries(reference.decode()) for reference in references)
 
 
+def _is_similar_sheet(rows: list[Row], table: list[Row]) -> bool:
+    """Return whether `rows` have most of the header of `table`, or records of its form."""
+    header = [cell for cell in table[0] if cell.strip()]
+    for row in rows[:-1] if len(header) > 1 else ():
+        # A pivot table has some of the names too, but is narrower.
+        min_share = 1 / 2 if count_filled_cells(row) >= len(header) else 3 / 4
+        if count_matches(row, header) >= min_share * len(header):
+            return True
+    widths = [len(normalize_row(row)) for row in table]
+    width = max((len(normalize_row(row)) for row in rows), default=0)
+    is_as_wide = width in widths
+    return is_as_wide and any(map(RecordProfile.from_rows(table[1:]).matches, rows))
+
+
 def _select_sheet(first_rows: dict[str, list[Row]], names: Sequence[str]) -> tuple[str, int]:
     """Return the title and the header's index. Refuse if another sheet may continue the table."""
     headers = {title: find_header(rows, names) for title, rows in first_rows.items()}
@@ -120,12 +134,8 @@ def _select_sheet(first_rows: dict[str, list[Row]], names: Sequence[str]) -> tup
         return title, index
     if len(titles := [title for title in headers if headers[title][0] == match_count]) > 1:
         raise ConfigurationError(f"the sheets {titles} all have the columns; save one by itself")
-    header = [cell for cell in first_rows[title][index] if cell.strip()]
-    profile = RecordProfile.from_rows(first_rows[title][index + 1 :])
     for other_title, rows in first_rows.items():
-        has_header = any(2 * count_matches(row, header) >= len(header) > 1 for row in rows[:-1])
-        has_width = any(2 * count_filled_cells(row) > len(header) for row in rows)
-        if other_title != title and has_width and (has_header or any(map(profile.matches, rows))):
+        if other_title != title and _is_similar_sheet(rows, first_rows[title][index:]):
             raise ConfigurationError(
                 f"only the sheet {title!r} has all columns, but {other_title!r} has similar rows; "
                 "move those into one sheet, or save the sheet with the table by itself"
