@@ -387,8 +387,14 @@ def test_common_names_of_the_auc_give_the_primary_metric(name):
     }
 
 
-def test_an_undefined_auc_marks_rows_of_one_class():
-    result = (0.5, 10, {"accuracy": 0.9, "ROC-AUC": float("nan")})
+def test_an_undefined_auc_keeps_the_balanced_accuracy_of_several_classes():
+    metrics = {"auc": float("nan"), "balanced_accuracy": 0.6}
+    assert validate_evaluation(Evaluation(0.5, 0.9, 10, None, metrics)).confusion_matrix is None
+
+
+@pytest.mark.parametrize("auc", [float("nan"), 0])
+def test_an_undefined_auc_marks_rows_of_one_class(auc):
+    result = (0.5, 10, {"accuracy": 0.9, "ROC-AUC": auc})
     summary = reduce_evaluation(
         "a", 0, validate_evaluation(adapter.metrics.create_evaluation(result, None))
     )

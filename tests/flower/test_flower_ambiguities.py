@@ -168,6 +168,15 @@ def test_the_strategy_evaluates_a_new_client_within_the_round_timeout():
     assert not blocked.fit.called
 
 
+def test_the_strategy_evaluates_clients_whose_proxies_a_workflow_bypasses():
+    strategy, manager = create_strategy(0.9)
+    status = flwr.common.Status(flwr.common.Code.OK, "")
+    result = flwr.common.FitRes(status, create_parameters(1), 10, {})
+    instructions = strategy.configure_fit(1, create_parameters(0), manager)
+    metrics = strategy.aggregate_fit(1, [(client, result) for client, _ in instructions], [])[1]
+    assert metrics == {"rejected_count": 0}
+
+
 def test_the_strategies_refuse_weights_that_a_wrapper_changed():
     strategy, manager = create_strategy(0.9)
     for server_round in (1, 2):

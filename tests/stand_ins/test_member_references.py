@@ -243,8 +243,8 @@ class LossModel(nn.Linear):
         return logits if is_fraud is None else nn.functional.cross_entropy(logits, is_fraud)
 
 
-@pytest.mark.parametrize("has_program", [False, True])
-def test_labels_under_another_name_are_not_sent(tmp_path, monkeypatch, has_program):
+@pytest.mark.parametrize("has_evaluated_labels", [False, True])
+def test_labels_under_another_name_are_not_sent(tmp_path, caplog, has_evaluated_labels):
     def train_with_loss(model):
         optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
         model(FEATURES, LABELS).backward()
@@ -253,14 +253,38 @@ def test_labels_under_another_name_are_not_sent(tmp_path, monkeypatch, has_progr
     def evaluate_with_loss(model):
         return Evaluation(model(*HELD_OUT).item(), None, 600)
 
-    if not has_program:
-        monkeypatch.setattr("layerfair.torch.initial_model.export_program", lambda *_: None)
     with create_cluster(tmp_path, model := LossModel(8, 2)) as cluster:
-        evaluate_model = evaluate_with_loss if has_program else evaluate
-        adapter.run_member(
-            cluster.member_kits["a"], model, train_with_loss, evaluate_model, once=True
-        )
-        assert list(fetch_reference(cluster).quantiles) == ["0"]
+        evaluate_model = evaluate_with_loss if has_evaluated_labels else evaluate
+        kit = cluster.member_kits["a"]
+        adapter.run_member(kit, model, train_with_loss, evaluate_model, once=True)
+        reference = fetch_reference(cluster)
+    assert (reference and list(reference.quantiles)) == (None if has_evaluated_labels else ["0"])
+    assert ("may be the labels" in caplog.text) == has_evaluated_labels
+
+
+def test_optional_input_and_a_returned_loss_are_sampled():
+    class Model(nn.Linear):
+        def forward(self, features, merchants=None, labels=None):
+            logits = super().forward(features) + merchants[:, None]
+            return logits.softmax(1), nn.functional.cross_entropy(logits, labels)
+
+    sampler = InputSampler(model := Model(8, 2))
+    with sampler.observe_evaluation(None):
+        model(FEATURES, LABELS + 7, LABELS)
+    with sampler.sample_calls():
+        model(FEATURES, LABELS + 7, LABELS)[1].backward()
+    assert {name: len(rows) for name, rows in sampler.get_rows().items()} == {"0": 600, "1": 600}
+
+
+def test_rows_beyond_a_margin_are_sampled_once_they_cannot_be_held_out():
+    sampler = InputSampler(model := nn.Linear(8, 1))
+    with sampler.sample_calls():
+        model(FEATURES)[:100].sum().backward()
+    with pytest.raises(InvalidModelError, match="no gradient has reached most of its rows"):
+        sampler.take_rows()
+    with sampler.sample_calls():
+        model(FEATURES)[20:120].sum().backward()
+    assert len(sampler.take_rows()["0"]) == 600
 
 
 @pytest.mark.parametrize(

@@ -43,7 +43,7 @@ def send_with_loop(tmp_path, local_model):
 def send_sampled_rows(tmp_path, rows, generator):
     """The training also passes held-out rows through the module, in each usual way."""
     training = torch.from_numpy(rows)
-    held_out = training[:300].clone().index_fill(1, torch.tensor(6), HELD_OUT_CODE)
+    held_out = training[:100].clone().index_fill(1, torch.tensor(6), HELD_OUT_CODE)
     model = nn.Linear(7, 1, dtype=training.dtype)
     optimizer, sampler = torch.optim.SGD(model.parameters(), lr=0), InputSampler(model)
     is_training = bool(generator.integers(2))
@@ -52,7 +52,9 @@ def send_sampled_rows(tmp_path, rows, generator):
             model.train(bool(generator.integers(2)))(held_out).sum().item()
             model.eval()(held_out.clone().requires_grad_()).sum().backward()
             optimizer.zero_grad()
-            model.train(is_training)(torch.cat([batch, held_out]))[: len(batch)].sum().backward()
+            model.train(is_training)(torch.cat([batch, held_out[:50]]))[
+                : len(batch)
+            ].sum().backward()
             optimizer.step()
         model.eval()(held_out).sum().backward()
     return send_with_loop(tmp_path, mock.Mock(take_training_rows=sampler.take_rows))

@@ -117,7 +117,7 @@ def test_repeated_row_counts_once_and_the_sample_is_bounded():
     assert build_reference({"x": rows[:3].repeat(30, axis=0)}, "values") is None
 
 
-@pytest.mark.parametrize("rows", [draw_normal(10, 64).tolist(), list(draw_normal(100, 64))])
+@pytest.mark.parametrize("rows", [draw_normal(10, 64).tolist(), list(draw_normal(50, 64))])
 def test_list_of_rows_is_not_taken_for_inputs(rows):
     with pytest.raises(TypeError, match="convert a list of rows"):
         name_rows(rows)

@@ -23,7 +23,7 @@ from support.torch_models import (
 import layerfair
 from layerfair import Client, InvalidUpdateError
 from layerfair.client import Model
-from layerfair.client.noise import compute_noisy_changes
+from layerfair.client.noise import compute_noisy_changes, list_withheld_buffers
 from layerfair.torch.opacus_detection import OpacusDetector
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::RuntimeWarning")
@@ -129,6 +129,12 @@ def test_a_failed_noise_function_saves_and_spends_nothing(tmp_path, monkeypatch)
                 run_member(add_noise)
         run_member(replace_with_noise)
     assert list(map(has_only_noise, uploads)) == [True]
+
+
+def test_flax_statistics_get_noise_but_a_feature_scaling_does_not():
+    names = [f"{m}/{n}" for m in ("batch_stats/BatchNorm_0", "scaler") for n in ("mean", "var")]
+    base = Model(0, "", dict.fromkeys(names, np.ones(2, np.float32)))
+    assert list_withheld_buffers(base, ()) == {"scaler/mean", "scaler/var"}
 
 
 def test_known_seeds_do_not_determine_the_noise(monkeypatch):

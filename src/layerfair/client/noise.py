@@ -1,5 +1,6 @@
 """Apply a member's `add_noise` function to an update. See docs/privacy.md."""
 
+import re
 from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
@@ -15,6 +16,9 @@ from layerfair.tensors.deltas import check_delta_values, convert_to_array
 from layerfair.tensors.grouping import STATISTIC_PATTERN, find_statistic_names
 from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES
 
+# Flax names its statistics `mean` and `var`, as a constant feature scaling does.
+_BATCH_NORM_PATTERN = re.compile("batch_?(norm|stats)", re.IGNORECASE)
+
 NoiseFunction = Callable[[Weights], Mapping[str, Any]]
 
 
@@ -26,7 +30,9 @@ def list_withheld_buffers(base: Model, declared_names: Collection[str]) -> set[s
     """
     weights = base.published_weights
     names = {n for n, array in weights.items() if CODE_BY_DTYPE[array.dtype] not in FLOAT_CODES}
-    names.update(base.buffer_names & weights.keys(), declared_names, find_statistic_names(weights))
+    names.update(base.buffer_names & weights.keys(), declared_names)
+    names |= (statistic_names := find_statistic_names(weights))
+    names -= {name for name in statistic_names if _BATCH_NORM_PATTERN.search(name)}
     names -= {*filter(STATISTIC_PATTERN.search, weights), *base.frozen_names}
     # A tied tensor would otherwise bring its noise.
     return names.union(*(group for group in base.tied_groups if names.intersection(group)))

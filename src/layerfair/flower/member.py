@@ -180,7 +180,7 @@ class _FlowerModel(LocalModel):
         return model
 
     def evaluate_weights(self) -> Evaluation:
-        with self.sampler.select_inputs(self.model.program) if self.sampler else nullcontext():
+        with self.sampler.observe_evaluation(self.model.program) if self.sampler else nullcontext():
             return self.evaluate(self.published, self.version)
 
     def train_weights(self, trainer: Trainer, config: dict[str, Any], should_record: bool) -> None:

@@ -1,10 +1,12 @@
 """Map Flower's free-form metrics to an Evaluation."""
 
 import logging
+import math
 import re
 from collections.abc import Sequence
 from functools import cache
 from itertools import islice
+from numbers import Integral
 from typing import Any
 
 import numpy as np
@@ -17,6 +19,7 @@ from layerfair.protocol.evaluation import (
     is_valid_metric_name,
     validate_score,
 )
+from layerfair.protocol.primary_metric import is_ranking_metric
 
 logger = logging.getLogger("layerfair.client")
 
@@ -51,9 +54,15 @@ def create_evaluation(result: EvaluateResult, accuracy_key: str | None) -> Evalu
         )
     uses_local_tensors = bool(metrics.pop("uses_local_tensors", False))
     numbers = {name: float(value) for name, value in metrics.items() if _is_score(value)}
+    primary_scores = {}
+    for metric, name in _find_primary_names(numbers).items():
+        # No library computes an integer, so a ranking's 0 is a placeholder for rows of one class.
+        if is_ranking_metric(metric) and isinstance(metrics[name], Integral) and not numbers[name]:
+            numbers[name] = math.nan
+        primary_scores[metric] = numbers[name]
     # Without these names, the headline would be the accuracy, which hides a rare class.
     # They come first, so that MAX_METRIC_COUNT does not omit them.
-    numbers = _find_primary_scores(numbers) | numbers
+    numbers = primary_scores | numbers
     scores = ((name, value) for name, value in numbers.items() if is_valid_metric_name(name))
     return Evaluation(
         loss,
@@ -66,18 +75,18 @@ def create_evaluation(result: EvaluateResult, accuracy_key: str | None) -> Evalu
 
 def _is_score(value: object) -> bool:
     """A score such as a recall can be the integer 0 or 1. Other integers are counts or IDs."""
-    if isinstance(value, int | np.integer):
+    if isinstance(value, Integral):
         return not isinstance(value, bool) and value in (0, 1)
     return isinstance(value, float | np.floating)
 
 
-def _find_primary_scores(scores: dict[str, float]) -> dict[str, float]:
-    """Return by primary metric the score with the shortest of its names."""
+def _find_primary_names(scores: dict[str, float]) -> dict[str, str]:
+    """Return the shortest name that each primary metric has in `scores`."""
     keys = {name: re.sub("[^a-z0-9]", "", str(name).lower()) for name in scores}
     found = {}
     for metric, pattern in _PATTERN_BY_METRIC.items():
         if names := [name for name, key in keys.items() if pattern.fullmatch(key)]:
-            found[metric] = scores[min(names, key=len)]
+            found[metric] = min(names, key=len)
     for name, key in () if "auc" in found else keys.items():
         if re.search("auc|auroc", key) and not _PRECISION_AREA_PATTERN.search(key):
             _warn_of_unknown_name(name)

@@ -185,6 +185,7 @@ class FairStrategy(FedAvg):
         self._aggregator_options = aggregator_options
         self._rounds: _FairRounds
         self._client_manager: ClientManager | None = None
+        self._unsent_requests: dict[str, tuple[ClientProxy, EvaluateIns]] = {}
         self._unrecorded_results: list[tuple[ClientProxy, EvaluateRes]] = []
 
     def __repr__(self) -> str:
@@ -222,7 +223,7 @@ class FairStrategy(FedAvg):
         self._rounds.record_connections(dict(client_manager.all()))
         create_config = self.on_evaluate_config_fn
         request = EvaluateIns(parameters, create_config(server_round) if create_config else {})
-        self._unrecorded_results = []
+        self._unsent_requests, self._unrecorded_results = {}, []
         return [
             (c if c.cid in self._rounds.evaluations else self._add_evaluation(c, request), fit_ins)
             for c, fit_ins in instructions
@@ -230,9 +231,11 @@ class FairStrategy(FedAvg):
 
     def _add_evaluation(self, client: ClientProxy, request: EvaluateIns) -> ClientProxy:
         """Return a proxy that evaluates before it trains. Only its `fit` learns `round_timeout`."""
-        results = self._unrecorded_results
+        requests, results = self._unsent_requests, self._unrecorded_results
+        requests[client.cid] = client, request
 
         def evaluate_and_fit(ins: FitIns, timeout: float | None, group_id: int) -> FitRes:
+            requests.pop(client.cid, None)
             started_at = time.monotonic()
             results.extend(evaluate_clients([(client, request)], None, timeout, group_id)[0])
             if timeout is not None and time.monotonic() - started_at >= timeout:
@@ -249,8 +252,13 @@ class FairStrategy(FedAvg):
         results: list[tuple[ClientProxy, FitRes]],
         failures: list[tuple[ClientProxy, FitRes] | BaseException],
     ) -> tuple[Parameters | None, dict[str, Scalar]]:
+        # Flower's DefaultWorkflow sends messages without the proxies. These clients have answered.
+        requests = [
+            self._unsent_requests[c.cid] for c, _ in results if c.cid in self._unsent_requests
+        ]
+        evaluated, _ = evaluate_clients(requests, None, _EVALUATION_TIMEOUT_SECONDS, server_round)
         with self._disconnect_on_error():
-            self._record_evaluations(self._unrecorded_results)
+            self._record_evaluations(self._unrecorded_results + evaluated)
         if failures and not self.accept_failures:
             results = []  # The evaluations may still restore an earlier version.
         weights, counts = self._rounds.aggregate(

@@ -116,12 +116,17 @@ def _validate_metrics(value: Any) -> dict[str, float] | None:
     return {name: score for name, score in scores.items() if score is not None} or None
 
 
-def _has_undefined_ranking(metrics: Any) -> bool:
-    """Libraries return an AUC of NaN for rows of one class, which must not count as an omission."""
-    return isinstance(metrics, Mapping) and any(
-        is_ranking_metric(str(name)) and math.isnan(_convert_number(value) or 0)
-        for name, value in metrics.items()
-    )
+def _has_one_class(accuracy: Any, metrics: Any) -> bool:
+    """Libraries return an AUC of NaN for rows of one class, which must not count as an omission.
+
+    They also do if one of several classes is missing. The balanced accuracy then has its own value.
+    """
+    if not isinstance(metrics, Mapping):
+        return False
+    scores = {str(name): _convert_number(value) or 0.0 for name, value in metrics.items()}
+    difference = scores.get("balanced_accuracy", math.nan) - (_convert_number(accuracy) or 0.0)
+    is_undefined = any(is_ranking_metric(n) and math.isnan(score) for n, score in scores.items())
+    return is_undefined and not abs(difference) > 1e-6
 
 
 def validate_evaluation(evaluation: Evaluation) -> Evaluation:
@@ -139,7 +144,7 @@ def validate_evaluation(evaluation: Evaluation) -> Evaluation:
     accuracy, matrix, metrics = evaluation.accuracy, evaluation.confusion_matrix, evaluation.metrics
     if loss is None or sample_count == 0:  # Either can also make the accuracy NaN.
         accuracy = validate_score("accuracy", accuracy)
-    elif matrix is None and _has_undefined_ranking(metrics):
+    elif matrix is None and _has_one_class(accuracy, metrics):
         matrix = ((sample_count, 0), (0, 0))  # It marks rows of one class, and gives no score.
     return Evaluation(
         loss=loss,

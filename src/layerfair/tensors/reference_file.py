@@ -91,7 +91,9 @@ class Reference:
 def name_rows(rows: NDArray[Any] | Sequence[NDArray[Any]]) -> Inputs:
     """Name an array, or one for each of a model's inputs, as its positional arguments."""
     arrays = rows if isinstance(rows, tuple | list) else [rows]
-    if len(arrays) >= MIN_SOURCE_ROW_COUNT or not all(getattr(a, "shape", ()) for a in arrays):
+    ranks = {len(getattr(array, "shape", ())) for array in arrays}
+    may_be_rows = len(arrays) >= (2 if isinstance(rows, list) else MIN_SOURCE_ROW_COUNT)
+    if 0 in ranks or (may_be_rows and ranks == {1}):
         # The quantiles of each item of a list of rows would disclose that row.
         raise TypeError(
             "rows must be an array with one row per example, or a tuple with such an array for "

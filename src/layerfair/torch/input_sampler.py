@@ -2,7 +2,8 @@
 
 import heapq
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
@@ -27,17 +28,31 @@ from layerfair.torch.step_hooks import watch_optimizers
 _MAX_CALL_COUNT = 256
 _MAX_INSPECTED_ROW_COUNT = 32 * MAX_SOURCE_ROW_COUNT
 _MAX_ROW_BYTES = 1 << 16
+# A held-out row never has a gradient. If this many rows have one only at times, the loss is flat in
+# places, as a hinge loss is.
+_MIN_INTERMITTENT_ROW_COUNT = 8
 
 
 def _list_outputs(result: Any) -> list[torch.Tensor]:
-    """Return the tensors in a call's result that a gradient can reach."""
     if isinstance(result, torch.Tensor):
-        return [result] if result.grad_fn else []
+        return [result]
     if isinstance(result, Mapping):
         result = list(result.values())
     if isinstance(result, tuple | list):
         return [tensor for item in result for tensor in _list_outputs(item)]
     return _list_outputs(result.logits) if hasattr(result, "logits") else []
+
+
+@dataclass(eq=False)
+class _Batch:
+    """Every `stride`-th row of one call."""
+
+    inputs: Tensors
+    row_count: int
+    stride: int
+    is_training_mode: bool
+    has_gradient: torch.Tensor | None = None
+    """By row. None unless a gradient has reached an output with one entry per row."""
 
 
 class InputSampler:
@@ -51,43 +66,40 @@ class InputSampler:
         self._module = module
         self._rows: dict[int, Inputs] = {}
         self._layout: dict[str, tuple[Any, ...]] = {}
-        self._pending_batch: Tensors | None = None
+        self._keys_with_gradient, self._keys_without_gradient = set[int](), set[int]()
+        self._has_flat_loss = False
+        self._pending_batches: list[_Batch] = []
         self._remaining_call_count = self._remaining_row_count = 0
         self._problem: str | None = None
-        self._parameter_names: set[str] = set()
+        self._evaluated_names: set[str] = set()
+        self._program: str | None = None
 
     @contextmanager
-    def select_inputs(self, program: str | None) -> Iterator[None]:
-        """Sample the optional inputs that `program` has, or else the evaluation inside the block.
-
-        One that only the training fills has the labels, whatever its name.
-        """
-        module = unwrap_module(self._module)
+    def observe_evaluation(self, program: str | None) -> Iterator[None]:
+        """An optional parameter that only the training fills has the labels, whatever its name."""
+        module, self._program = unwrap_module(self._module), program
 
         def record_names(args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+            values = {**{str(index): value for index, value in enumerate(args)}, **kwargs}
+            names = [name for name, value in values.items() if value is not None]
             with suppress(TypeError, ValueError):  # A TorchScript method has no signature.
-                names = [*map(str, range(len(args))), *kwargs]
-                self._parameter_names = list_parameter_names(module, names)
+                self._evaluated_names = list_parameter_names(module, names)
 
-        with ExitStack() as stack:
-            if program and not self._parameter_names:
-                with suppress(InvalidModelError):
-                    inputs = decode_program(program).inputs.values()
-                    record_names((), dict.fromkeys(name for name, _, _ in inputs))
-            if not self._parameter_names:
-                stack.enter_context(watch_calls(module, record_names))
+        with nullcontext() if self._evaluated_names else watch_calls(module, record_names):
             yield
 
     @contextmanager
     def sample_calls(self) -> Iterator[None]:
         """Observe the module's calls inside the block, unless the sample is complete."""
-        with ExitStack() as stack:
-            if self._problem is None and len(self._rows) < MAX_SOURCE_ROW_COUNT:
-                self._remaining_call_count, self._pending_batch = _MAX_CALL_COUNT, None
-                self._remaining_row_count = _MAX_INSPECTED_ROW_COUNT
-                stack.enter_context(watch_calls(self._module, self._observe_call))
-                stack.enter_context(watch_optimizers(self._add_pending_batch))
+        is_complete = len(self._rows) >= MAX_SOURCE_ROW_COUNT and self._select_keys()
+        if self._problem is not None or is_complete:
             yield
+            return
+        self._remaining_call_count, self._pending_batches = _MAX_CALL_COUNT, []
+        self._remaining_row_count = _MAX_INSPECTED_ROW_COUNT
+        with watch_calls(self._module, self._observe_call), watch_optimizers(self._add_batches):
+            yield
+        self._add_batches()
 
     @contextmanager
     def _record_failure(self) -> Iterator[None]:
@@ -99,12 +111,13 @@ class InputSampler:
     def _observe_call(
         self, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Callable[[Any], None] | None:
-        remaining_count = min(self._remaining_call_count, self._remaining_row_count)
-        if not torch.is_grad_enabled() or remaining_count <= 0:
+        if not torch.is_grad_enabled():
             return None
-        self._pending_batch = None
+        self._add_batches()
+        if min(self._remaining_call_count, self._remaining_row_count) <= 0:
+            return None
         with self._record_failure():
-            inputs = name_inputs(unwrap_module(self._module), args, kwargs, self._parameter_names)
+            inputs = name_inputs(unwrap_module(self._module), args, kwargs, self._evaluated_names)
             first = next(iter(inputs.values()))
             if first.is_cuda and torch.cuda.is_current_stream_capturing():
                 return None
@@ -112,49 +125,74 @@ class InputSampler:
                 raise InvalidModelError(f"a row has {size} bytes; the limit is {_MAX_ROW_BYTES}")
             stride = len(first) // self._remaining_row_count + 1
             # The forward pass may modify its inputs.
-            batch = {name: tensor.detach()[::stride].clone() for name, tensor in inputs.items()}
-            return partial(self._watch_gradients, batch, len(first), stride)
+            copies = {name: tensor.detach()[::stride].clone() for name, tensor in inputs.items()}
+            batch = _Batch(copies, len(first), stride, self._module.training)
+            argument_count = sum(value is not None for value in (*args, *kwargs.values()))
+            return partial(self._watch_gradients, batch, argument_count)
         return None
 
-    def _watch_gradients(self, batch: Tensors, row_count: int, stride: int, result: Any) -> None:
-        is_training = self._module.training
-
-        def add_trained_rows(gradient: torch.Tensor | None) -> None:
+    def _watch_gradients(self, batch: _Batch, argument_count: int, result: Any) -> None:
+        def record_gradient(gradient: torch.Tensor | None) -> None:
             if gradient is None:
                 return
             with self._record_failure():
-                rows = batch
-                if gradient.shape[:1] == (row_count,):  # The loss may mask held-out rows.
-                    mask = gradient[::stride, None].flatten(1).ne(0).any(dim=1)
-                    rows = {name: tensor[mask.to(tensor.device)] for name, tensor in batch.items()}
-                self._pending_batch = rows
-                if is_training:
-                    self._add_pending_batch()
+                if gradient.shape[:1] == (batch.row_count,):  # The loss may mask held-out rows.
+                    mask = gradient[:: batch.stride, None].flatten(1).ne(0).any(dim=1)
+                    earlier = batch.has_gradient
+                    batch.has_gradient = mask if earlier is None else mask | earlier
+                if batch not in self._pending_batches:
+                    self._pending_batches.append(batch)
 
         with self._record_failure():
-            outputs = _list_outputs(result)
-            for output in [item for item in outputs if item.shape[:1] == (row_count,)] or outputs:
-                output.register_hook(add_trained_rows)  # type: ignore[no-untyped-call]
+            outputs = [output for output in _list_outputs(result) if output.grad_fn]
+            has_loss = any(output.ndim == 0 for output in outputs)
+            if has_loss and 1 < len(batch.inputs) == argument_count:
+                self._check_no_labels(batch.inputs)
+            for output in outputs:
+                output.register_hook(record_gradient)  # type: ignore[no-untyped-call]
 
-    def _add_pending_batch(self, optimizer: object = None) -> None:
-        batch, self._pending_batch = self._pending_batch, None
-        if batch is not None:
-            with self._record_failure():
-                self._add_rows(batch)
+    def _check_no_labels(self, inputs: Tensors) -> None:
+        """Raise for a call that returns a loss, unless the model's program has all its inputs."""
+        declared = decode_program(self._program).inputs.values() if self._program else ()
+        if not inputs.keys() <= {name for name, _, _ in declared}:
+            raise InvalidModelError(
+                f"the module returns a loss, so one of its inputs {list(inputs)} may be the "
+                "labels; name that parameter of forward `labels`, or have the operator pass "
+                "example_inputs to save_initial_model"
+            )
 
-    def _add_rows(self, inputs: Tensors) -> None:
-        layout = {name: (tensor.dtype, tensor.shape[1:]) for name, tensor in inputs.items()}
+    def _add_batches(self, optimizer: object = None) -> None:
+        """Add the batches whose backward pass has ended. `optimizer` is the one that steps."""
+        batches, self._pending_batches = self._pending_batches, []
+        for batch in batches:
+            if batch.is_training_mode or optimizer is not None:
+                with self._record_failure():
+                    self._add_rows(batch)
+
+    def _add_rows(self, batch: _Batch) -> None:
+        layout = {name: (tensor.dtype, tensor.shape[1:]) for name, tensor in batch.inputs.items()}
         if self._layout not in ({}, layout):
             raise InvalidModelError("the inputs' names, dtypes or columns differ between batches")
-        arrays = {name: convert_to_array(name, tensor) for name, tensor in inputs.items()}
+        arrays = {name: convert_to_array(name, tensor) for name, tensor in batch.inputs.items()}
         indexes = index_distinct_rows(arrays)
         self._rows = {
             key: self._rows.get(key) or {n: np.array(a[indexes[key]]) for n, a in arrays.items()}
             for key in heapq.nsmallest(MAX_SOURCE_ROW_COUNT, self._rows.keys() | indexes.keys())
         }
+        mask = None if batch.has_gradient is None else batch.has_gradient.tolist()
+        for key in indexes.keys() & self._rows.keys():
+            has_gradient = mask is None or mask[indexes[key]]
+            (self._keys_with_gradient if has_gradient else self._keys_without_gradient).add(key)
         self._layout = layout
         self._remaining_call_count -= 1
         self._remaining_row_count -= len(next(iter(arrays.values())))
+
+    def _select_keys(self) -> list[int]:
+        """Return the keys of the training rows, or none if those would be a biased sample."""
+        intermittent_keys = self._keys_with_gradient & self._keys_without_gradient
+        self._has_flat_loss |= len(intermittent_keys) >= _MIN_INTERMITTENT_ROW_COUNT
+        keys = [key for key in self._rows if self._has_flat_loss or key in self._keys_with_gradient]
+        return keys if 2 * len(keys) >= len(self._rows) else []
 
     def get_rows(self) -> Inputs:
         """Return the sample, or raise InvalidModelError with the reason why there is none."""
@@ -164,11 +202,18 @@ class InputSampler:
                 or "the training has not called the module as model(inputs), outside "
                 "torch.compile, with a backward pass through its output"
             )
-        return {name: np.stack([row[name] for row in self._rows.values()]) for name in self._layout}
+        if not (keys := self._select_keys()):
+            raise InvalidModelError(
+                "no gradient has reached most of its rows so far, so they may be held out; "
+                "send the training rows with Client.submit_reference"
+            )
+        return {name: np.stack([self._rows[key][name] for key in keys]) for name in self._layout}
 
     def take_rows(self) -> Inputs:
         """Like `get_rows`, but start a new sample if this one suffices for a reference."""
         rows = self.get_rows()
-        if len(self._rows) >= MIN_SOURCE_ROW_COUNT:
+        if len(self._select_keys()) >= MIN_SOURCE_ROW_COUNT:
+            self._keys_with_gradient.intersection_update(self._rows)
+            self._keys_without_gradient.intersection_update(self._rows)
             self._rows, self._layout = {}, {}
         return rows

@@ -295,7 +295,7 @@ class TorchModel:
         return replace(model, published_weights=self._published_weights)
 
     def evaluate_weights(self) -> Evaluation:
-        with self.sampler.select_inputs(self._program) if self.sampler else nullcontext():
+        with self.sampler.observe_evaluation(self._program) if self.sampler else nullcontext():
             evaluation = self.call_evaluate()
         # Observers and `max_norm` write in evaluation mode, which would disclose held-out rows.
         self.state.restore_tensors(self.get_base_arrays())
