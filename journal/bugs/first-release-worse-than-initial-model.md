@@ -8,6 +8,7 @@
 - **Fix:** `aggregation/initial_version.py` compares only with the evaluations of the initial version: paired if three members have returned, and otherwise by
   medians. A higher loss needs a gain of 5 points over the initial AUC. After the good version has lost too, the initial version becomes the candidate.
   It stays retained until the first release, while the losses are above its own. None of the 128 runs now exceeds the initial loss.
+  A model reviewer showed that one first member with a high loss excused any candidate, so the earliest three members' first losses are compared too.
 - **Failed attempt:** Using only the earliest evaluators, with the good version still exempt, left 60 of 128.
 - **Cost:** A false alarm releases the initial model for one interval, as in 1 of 72 harmless runs. Checkpoints have the new field `first_score`.
   If the initial version has expired, the good version is exempt as before.

@@ -23,7 +23,7 @@
 - **The member and the operator are told:** A winner lists the members whose own evaluations clearly fell, also if the others' gains outweighed that, until they have regained it.
   The status, reports and model card show the list. `load_released_model` refuses a listed member unless it passes `allow_worse=True`, which breaks programs that expect every release to load.
   A false claim affects only the liar's own loader. The candidate itself still wins, so `test_candidate_that_ruins_one_member_never_wins` remains an expected failure.
-  A model reviewer found three faults in the first version: a fall that was repaired during an absence never ended, because only paired gains counted; a rollback ended every fall; and a promotion recorded none.
+  A model reviewer found four faults in the first version: small falls never added up; a fall that was repaired during an absence never ended, because only paired gains counted; a rollback ended every fall; and a promotion recorded none.
   Tests: `test_fall_that_was_repaired_during_an_absence_ends`, `test_only_a_version_from_before_a_fall_ends_it`, `test_promotion_names_a_member_for_which_the_challenger_is_clearly_worse`,
   `test_winner_names_a_harmed_member_until_its_score_is_regained`, `test_member_that_measured_a_clear_fall_loads_the_release_only_on_request`.
 - **Test:** `tests/aggregation/test_release_decisions.py`,

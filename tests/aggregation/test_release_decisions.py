@@ -392,3 +392,13 @@ def test_fall_that_was_repaired_during_an_absence_ends(fallen_score):
         decision = next(attempt for attempt in attempts if attempt.outcome == "won")
         release = candidate
     assert decision.harmed_member_ids == ()
+
+
+@pytest.mark.parametrize(("is_paired", "expected_ids"), [(True, ("m0",)), (False, ())])
+def test_small_falls_add_up_unless_new_data_causes_them(is_paired, expected_ids):
+    decisions = Decisions(release := np.append(0.95, np.full(39, 0.6)), row_counts=1000)
+    for _ in range(5):
+        candidate = release + np.append(-0.04, np.full(39, 0.03))
+        release[0] = release[0] if is_paired else candidate[0]
+        decision, release = decisions.decide_candidate(candidate, release), candidate
+    assert (decision.outcome, decision.harmed_member_ids) == ("won", expected_ids)

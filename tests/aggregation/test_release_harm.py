@@ -162,10 +162,22 @@ def test_unharmed_members_without_the_metric_do_not_hide_the_harmed_ones(harmed_
     assert outcomes == ["lost"] * 5
 
 
+def create_counted_summary(auc):
+    return EvaluationSummary(0.3, 0.99, 2000, None, auc, 2000)
+
+
+def test_falls_of_the_auc_on_unknown_fraud_counts_do_not_block_a_release():
+    outcomes = list_outcomes(
+        (18, create_summary(auc=0.83), create_summary(auc=0.8)),
+        (2, create_summary(auc=0.85), create_summary(auc=0.99)),
+    )
+    assert outcomes == ["won"] * 5
+
+
 def test_falls_with_and_without_the_deciding_metric_count_together():
     outcomes = list_outcomes(
         (18, create_summary(0.3, 0.99, 0.92), create_summary(0.3, 0.99, 0.9)),
-        (1, create_summary(0.3, 0.99, 0.75), create_summary(0.3, 0.99, 0.9)),
+        (1, create_counted_summary(0.75), create_counted_summary(0.9)),
         (1, create_summary(0.3, 0.85), create_summary(0.3, 1.0)),
     )
     assert outcomes == ["lost"] * 5
@@ -177,6 +189,6 @@ def test_falls_with_and_without_the_deciding_metric_count_together():
 def test_best_served_members_may_lose_only_what_the_worst_off_gain(auc, worst_gain, outcome):
     outcomes = list_outcomes(
         (18, create_summary(auc=0.55 + worst_gain), create_summary(auc=0.55)),
-        (2, create_summary(auc=auc), create_summary(auc=0.99)),
+        (2, create_counted_summary(auc), create_counted_summary(0.99)),
     )
     assert outcomes == [outcome] * 5

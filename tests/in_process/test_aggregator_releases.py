@@ -278,6 +278,19 @@ def test_first_release_is_no_worse_than_an_initial_model_that_few_members_evalua
     assert not aggregator.releases.current.weights["w"].any()
 
 
+def test_high_loss_of_a_lone_first_member_does_not_excuse_a_worse_first_release():
+    aggregator = FairAggregator({"w": np.zeros(1)}, strategy="average")
+    generator, member_indexes = np.random.default_rng(0), [0]
+
+    def evaluate(index, weights):
+        return Evaluation((0.4 if index else 1.5) * (1.5 if weights[0] > 1 else 1), None, 5000)
+
+    while aggregator.releases.current is None and aggregator.version < 50:
+        run_paired_round(aggregator, member_indexes, lambda *_: np.ones(1), evaluate)
+        member_indexes = generator.choice(20, 6, replace=False)
+    assert aggregator.releases.current.weights["w"][0] <= 1
+
+
 def test_one_member_cannot_delay_the_first_release_with_a_high_loss():
     aggregator = FairAggregator({"w": np.zeros(1)}, strategy="average")
 

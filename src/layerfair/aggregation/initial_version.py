@@ -19,9 +19,16 @@ def find_initial_version(losses: Mapping[str, MemberLoss]) -> int | None:
     return min((loss.first_version for loss in losses.values()), default=None)
 
 
-def _select_initial_records(losses: Mapping[str, MemberLoss]) -> dict[str, MemberLoss]:
-    version = find_initial_version(losses)
-    return {key: loss for key, loss in losses.items() if loss.first_version == version}
+def _list_baselines(losses: Mapping[str, MemberLoss]) -> list[dict[str, MemberLoss]]:
+    """Return the records of the initial version's members, and those of the earliest three.
+
+    The first alone may have atypical losses, and the second may be of a version that is worse.
+    """
+    versions = sorted(loss.first_version for loss in losses.values())[:_MIN_PAIRED_COUNT]
+    return [
+        {key: loss for key, loss in losses.items() if loss.first_version <= version}
+        for version in {*versions[:1], *versions[-1:]}
+    ]
 
 
 def list_required_versions(state: AggregatorState, release_version: int | None) -> list[int]:
@@ -32,9 +39,12 @@ def list_required_versions(state: AggregatorState, release_version: int | None) 
     versions, version = [state.guard.last_good_version], find_initial_version(state.losses)
     if version is None or (release_version is not None and release_version >= version):
         return versions
-    initial = {key: loss.first for key, loss in _select_initial_records(state.losses).items()}
     latest = {key: loss.latest for key, loss in state.losses.items() if loss.version > version}
-    has_risen = _estimate_change(latest, initial, compute_outlier_limit(len(state.losses))) > 0
+    outlier_limit = compute_outlier_limit(len(state.losses))
+    has_risen = any(
+        _estimate_change(latest, {key: loss.first for key, loss in item.items()}, outlier_limit) > 0
+        for item in _list_baselines(state.losses)
+    )
     return [*versions, version] if has_risen else versions
 
 
@@ -62,11 +72,19 @@ def is_worse_than_initial(
     balanced accuracy excuses that. A false result only releases an earlier version first, so
     there is no margin for noise.
     """
-    initial = _select_initial_records(earlier_losses)
+    baselines = _list_baselines(earlier_losses)
+    return any(_exceeds_losses(evaluations, initial, outlier_limit) for initial in baselines)
+
+
+def _exceeds_losses(
+    evaluations: Mapping[str, PairedEvaluation],
+    initial: Mapping[str, MemberLoss],
+    outlier_limit: int,
+) -> bool:
     candidates = {key: pair.candidate for key, pair in evaluations.items()}
     scores = {k: e.balanced_accuracy if e.auc is None else e.auc for k, e in candidates.items()}
     initial_scores = {key: loss.first_score for key, loss in initial.items()}
-    if not initial or _estimate_change(scores, initial_scores, outlier_limit) > _MIN_SCORE_GAIN:
+    if _estimate_change(scores, initial_scores, outlier_limit) > _MIN_SCORE_GAIN:
         return False
     losses = {key: evaluation.loss for key, evaluation in candidates.items()}
     initial_losses = {key: loss.first for key, loss in initial.items()}

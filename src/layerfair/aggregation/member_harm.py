@@ -102,17 +102,18 @@ def has_declined(
     )
 
 
-def _estimate_noise(pairs: ScorePairs) -> FloatArray:
-    """Return two standard errors of each member's gain. A loss has none, so it must double."""
-    if pairs.metric == "loss":
-        return np.abs(pairs.release)
-    mean_scores = (pairs.candidate + pairs.release) / 2
-    return 2 * np.sqrt(estimate_variances(pairs.metric, mean_scores, pairs.row_counts))
+def _compute_clear_falls(pairs: ScorePairs, row_counts: FloatArray) -> FloatArray:
+    """Return a clear change plus two standard errors of each gain. A loss must double instead."""
+    noise = np.abs(pairs.release)
+    if pairs.metric != "loss":
+        mean_scores = (pairs.candidate + pairs.release) / 2
+        noise = 2 * np.sqrt(estimate_variances(pairs.metric, mean_scores, row_counts))
+    return np.asarray(noise + compute_clear_change(pairs))
 
 
 def list_falling_members(pairs: ScorePairs, excused_loss: FloatArray | float = 0.0) -> list[str]:
     """Return the members whose scores clearly fall, beyond `excused_loss` and their own noise."""
-    is_falling = pairs.gains + excused_loss + _estimate_noise(pairs) < -compute_clear_change(pairs)
+    is_falling = pairs.gains + excused_loss < -_compute_clear_falls(pairs, pairs.min_row_counts)
     return [pairs.member_ids[index] for index in np.flatnonzero(is_falling)]
 
 
@@ -142,7 +143,8 @@ def list_harmed_members(
     """
     if (pairs.gains + excused_loss).sum() + other_gain * compute_clear_change(pairs) > 0:
         return []
-    return list_falling_members(pairs, excused_loss)
+    # These only delay a release, so no rare class is presumed for the AUC.
+    return list_falling_members(replace(pairs, min_row_counts=pairs.row_counts), excused_loss)
 
 
 def list_failing_members(evaluations: Mapping[str, PairedEvaluation]) -> list[str]:
@@ -163,8 +165,9 @@ def record_falls(
 ) -> dict[str, MemberFall]:
     """Return `ReleaseState.falls` after a win. The last of `compared` is the deciding metric.
 
-    A fall ends once all but one clear change is regained: by the paired gains, which new data does
-    not affect, or by the score itself, which includes the gains during an absence.
+    Small falls add up. A clear one ends once all but one clear change is regained: by the
+    paired gains, which new data does not affect, or by the score itself, which includes the gains
+    during an absence.
     """
     recorded = {
         key: fall
@@ -172,20 +175,33 @@ def record_falls(
         if fall.metric or key not in evaluations or evaluations[key].candidate.loss is None
     }
     groups = list_uncompared_groups(evaluations, compared[-1], outlier_limit, primary_metric)
-    pending_ids = set(recorded)
+    seen_ids: set[str] = set()
     for pairs, excused_loss in [(p, np.zeros_like(p.gains)) for p in compared] + groups:
         unit = max(compute_clear_change(pairs), SCORE_TOLERANCE)
-        falling_ids = set(list_falling_members(pairs, excused_loss))
-        columns = (pairs.candidate.tolist(), pairs.release.tolist())
-        for key, score, earlier_score in zip(pairs.member_ids, *columns, strict=True):
-            change = (score - earlier_score) / unit
-            if key in pending_ids:
-                pending_ids.remove(key)
-                fall = recorded.pop(key)
-                is_regained = fall.metric == pairs.metric and score >= fall.earlier_score - unit
-                if not is_regained and fall.change + change < -1:
-                    recorded[key] = replace(fall, change=fall.change + change)
-            if key in falling_ids:
-                recorded.setdefault(key, MemberFall(pairs.metric, earlier_score, change))
-    failures = dict.fromkeys(list_failing_members(evaluations), MemberFall(None))
-    return dict(sorted((failures | recorded).items()))
+        gains = np.minimum(pairs.gains + excused_loss, np.maximum(0, pairs.gains))
+        clear_falls = _compute_clear_falls(pairs, pairs.min_row_counts)
+        rows = np.column_stack((pairs.candidate, pairs.release, gains, clear_falls)).tolist()
+        for key, (score, release_score, gain, clear_fall) in zip(
+            pairs.member_ids, rows, strict=True
+        ):
+            new_fall = MemberFall(pairs.metric, release_score, is_clear=False)
+            if key not in seen_ids:
+                seen_ids.add(key)
+                fall = recorded.pop(key, new_fall)
+                fall = replace(fall, change=fall.change + gain / unit)
+                size = -fall.change * unit
+                if fall.metric == pairs.metric:
+                    size = min(size, fall.earlier_score - score)
+                if size > unit * fall.is_clear:
+                    recorded[key] = replace(fall, is_clear=fall.is_clear or size > clear_fall)
+            if -gain > clear_fall and not (key in recorded and recorded[key].is_clear):
+                recorded[key] = replace(new_fall, change=gain / unit, is_clear=True)
+    for key in list_failing_members(evaluations):
+        if not (key in recorded and recorded[key].is_clear):
+            recorded[key] = MemberFall(None)
+    return dict(sorted(recorded.items()))
+
+
+def list_clear_falls(falls: Mapping[str, MemberFall]) -> tuple[str, ...]:
+    """Return the IDs of the members whose fall is clear."""
+    return tuple(key for key, fall in falls.items() if fall.is_clear)

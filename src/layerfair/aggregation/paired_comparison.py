@@ -65,7 +65,7 @@ class MemberScore:
 
 @dataclass(frozen=True)
 class MemberFall:
-    """By a member's own evaluations, the release is clearly worse than an earlier one."""
+    """By a member's own evaluations, the release is worse than an earlier one."""
 
     # None if the member's evaluation of the release failed.
     metric: Metric | None
@@ -74,6 +74,8 @@ class MemberFall:
     change: float = 0.0
     # The version of that earlier release. Only the servers record it.
     earlier_version: int | None = None
+    # A smaller fall is only recorded, since further ones may add to it.
+    is_clear: bool = True
 
 
 @dataclass(frozen=True)
@@ -97,6 +99,8 @@ class ScorePairs:
     candidate: FloatArray
     release: FloatArray
     row_counts: FloatArray
+    # As `row_counts`, but with a presumed rare class wherever a confusion matrix is missing.
+    min_row_counts: FloatArray
 
     @property
     def gains(self) -> FloatArray:
@@ -145,8 +149,16 @@ def estimate_row_count(
 
     Without a confusion matrix, counting all rows for them would make one missed row a clear fall.
     """
-    if balanced_sample_count is None and metric != "auc" and is_ranking_metric(metric):
-        return max(1.0, _PRESUMED_RARE_SHARE * sample_count)
+    if metric != "auc" and is_ranking_metric(metric):
+        return _presume_row_count(metric, sample_count, balanced_sample_count)
+    return count_effective_rows(metric, sample_count, balanced_sample_count)
+
+
+def _presume_row_count(
+    metric: Metric, sample_count: int, balanced_sample_count: int | None
+) -> float:
+    if balanced_sample_count is None:
+        balanced_sample_count = 4 * math.ceil(_PRESUMED_RARE_SHARE * sample_count)
     return count_effective_rows(metric, sample_count, balanced_sample_count)
 
 
@@ -157,8 +169,12 @@ def collect_score_pairs(evaluations: Mapping[str, PairedEvaluation], metric: Met
         scores = [_get_score(e, metric) for e in (pair.candidate, pair.release or pair.candidate)]
         counts = pair.candidate.sample_count, pair.candidate.balanced_sample_count
         if None not in scores:
-            rows[member_id] = (*scores, estimate_row_count(metric, *counts))
-    columns = np.array(list(rows.values()), np.float64).reshape(-1, 3).T
+            rows[member_id] = (
+                *scores,
+                estimate_row_count(metric, *counts),
+                _presume_row_count(metric, *counts),
+            )
+    columns = np.array(list(rows.values()), np.float64).reshape(-1, 4).T
     return ScorePairs(metric, list(rows), *columns)
 
 
@@ -196,8 +212,9 @@ def drop_noisy_members(pairs: ScorePairs, outlier_limit: int) -> ScorePairs:
     indexes = np.flatnonzero(~find_noisy_members(pairs, outlier_limit))
     if len(indexes) <= 2 * outlier_limit:
         return pairs
-    columns = (column[indexes] for column in (pairs.candidate, pairs.release, pairs.row_counts))
-    return ScorePairs(pairs.metric, [pairs.member_ids[index] for index in indexes], *columns)
+    columns = pairs.candidate, pairs.release, pairs.row_counts, pairs.min_row_counts
+    member_ids = [pairs.member_ids[index] for index in indexes]
+    return ScorePairs(pairs.metric, member_ids, *(column[indexes] for column in columns))
 
 
 def compute_clear_change(pairs: ScorePairs) -> float:

@@ -17,6 +17,7 @@ from layerfair.aggregation.member_harm import (
     has_declined,
     is_group_harmed,
     is_rare_class_tradeoff,
+    list_clear_falls,
     list_failing_members,
     list_falling_members,
     list_harmed_members,
@@ -90,7 +91,7 @@ class ReleaseState:
     unscored_members: dict[str, MemberScore] = field(default_factory=dict)
     # The latest winner, unless it has been released.
     winner: Winner | None = None
-    # The members that the release serves clearly worse than an earlier one did.
+    # The members that the release serves worse than an earlier one did.
     falls: dict[str, MemberFall] = field(default_factory=dict)
 
     @property
@@ -241,7 +242,7 @@ def decide_candidate(
     decision = ReleaseDecision(outcome, result.reason, missing_ids, has_data_shifted=has_shifted)
     if result.has_won:
         falls = state.winner.falls if state.winner else state.falls
-        decision = replace(decision, harmed_member_ids=tuple(falls))
+        decision = replace(decision, harmed_member_ids=list_clear_falls(falls))
         state = release_winner(state) if is_automatic else state
         return decision, reset_comparisons(state)
     if is_following_shift:  # The first steps on new data can be worse than the outdated release.

@@ -90,7 +90,7 @@ def _remove_sampling_noise(scores: FloatArray, row_counts: FloatArray, metric: s
     adjusted = scores.copy()
     for table_scores, table_counts, mask in zip(adjusted, row_counts, is_measured, strict=True):
         indexes = np.flatnonzero(mask)
-        columns = table_scores[mask], means[mask], table_counts[mask]
+        columns = table_scores[mask], means[mask], table_counts[mask], table_counts[mask]
         pairs = ScorePairs(metric, list(map(str, indexes)), *columns)
         outlier_limit = compute_outlier_limit(len(indexes))
         if (is_noisy := find_noisy_members(pairs, outlier_limit)).any():

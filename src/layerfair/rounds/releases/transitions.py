@@ -8,6 +8,7 @@ from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation.candidate_schedule import CandidateSchedule
+from layerfair.aggregation.member_harm import list_clear_falls
 from layerfair.aggregation.records import MemberLoss
 from layerfair.aggregation.release_lifecycle import (
     CandidateDecided,
@@ -225,7 +226,7 @@ class ReleaseChange:
             tuple(evaluations),
             missing_ids,
             primary_metric=self.primary_metric,
-            harmed_member_ids=tuple(self.decision_state.falls),
+            harmed_member_ids=list_clear_falls(self.decision_state.falls),
         )
         if last_known is not None:
             results = replace(results, last_known=self._select_last_known(last_known, evaluations))

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from layerfair._support.serialization import encode_json
+from layerfair.aggregation.member_harm import list_clear_falls
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.evaluation import SAVED_HEADER
@@ -113,6 +114,7 @@ async def get_comparison(request: web.Request) -> web.Response:
     current = [item for item in stored if item.challenger.member_id in member_ids]
     challenger, champion = (get_releases(s).current for s in (models.challenger, models.champion))
     metric = get_primary_metric(models.champion)
+    falls = comparisons.record_promotion_falls({}, current, metric)
     comparison = Comparison(
         champion_name=models.champion_name,
         challenger_release=challenger.number if challenger else None,
@@ -120,6 +122,6 @@ async def get_comparison(request: web.Request) -> web.Response:
         eligible_member_count=len(champion_ids),
         compared_member_count=sum(item.challenger.sample_count > 0 for item in current),
         result=comparisons.summarize_comparisons(current, metric),
-        harmed_member_ids=list(comparisons.record_promotion_falls({}, current, metric)),
+        harmed_member_ids=list(list_clear_falls(falls)),
     )
     return web.json_response(body=encode_json(comparison))
