@@ -102,11 +102,32 @@ Paired changes of the worst 10% with the bold rule, on seeds from 14001:
 
 The bold rule removes most overshoots, and is the best lead so far. It was not adopted, for three reasons:
 
-- It costs `flights-optimizers` more than noise. A switch that expires after some rounds might cost less, and was not tried.
+- It costs `flights-optimizers` more than noise. A switch that [expires](#a-switch-that-expires) costs less, and helps less.
 - `record_update` has no loss to evaluate, so only the member loops could apply it, at the price of one or two more evaluations in each round.
 - With differential privacy, the choice between G and W would depend on the validation rows.
 
 **A wrong guess:** that the shared version's loss would be a sufficient trigger. It rises only after the step that overshoots.
+
+### A switch that expires
+
+The bold rule, on 16 new variants with 384 or 768 features, 3 or 6 members and 25 rounds, from seed 32000:
+
+| After a failed self-test, W is sent | Loss exceeds 1.5 times the first | Highest ratio | Ends below 90% |
+|---|---|---|---|
+| Never: the product | 14 | 6.9 | 6 |
+| For 3 rounds | 6 | 3.7 | 2 |
+| For 10 rounds | 5 | 5.3 | 2 |
+| For good | 3 | 2.3 | 1 |
+| Always W | 1 | 1.5 | 0 |
+
+With 3 rounds, the release's worst 10% in `flights-optimizers` change by +2.8 ± 3.3 points on six seeds from 44100, and 18-30% of the AdamW updates are W in three of those runs.
+So the cost is no longer evident, but over a third of the variants still overshoot, and the other two reasons above remain. It was not adopted.
+
+### A rule on the inputs' mean
+
+A member sends W if a trainable `Linear` has a fixed input whose |mean|² is over 2,000 times its median column variance. A tester's prototype took the 16 variants from 14 overshoots to 1 in 11 rounds,
+and removed those on DistilGPT-2's features. It missed MiniLM's, whose ratio is 195 to 812, and whose loss still rose up to 6.1 times. It was not adopted: by calculation,
+a table with an unscaled age among flags exceeds the threshold, and W costs the worst-off members of tables up to 21 points. No benchmark task has such a first layer.
 
 ## Earlier options
 
