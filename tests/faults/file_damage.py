@@ -35,7 +35,7 @@ _TRANSIENT_PATTERN = "|".join(
         r"data/(metadata/)?\.[^/]+",
         r"data/metadata\.discarded/.+",
         r"data/metadata/retained-database-v1",  # Otherwise a hard link to "etcd-database".
-        r"data/metadata/unproven-peer-v1-\d+-\d+-\d+",  # Unused after the start that created it.
+        r"data/metadata/(unproven-peer|withdrawn)-v1-[-\d]+",  # Unused after the next quorum.
         r"data/metadata/etcd/member/(wal\.tmp/.+|wal/.+\.broken)",
         r"data/metadata/etcd/member/snap/(.+\.snap\.db|.+\.broken|tmp\d+|db\.tmp\..+)",
         r"data/archive-index-v1\.sqlite-(replacement.*|journal)",

@@ -24,6 +24,7 @@ from support.metadata_cluster import (
     restore_disk,
     retry_until,
     start_servers,
+    transfer_leadership,
     use_metadata_server,
     wait_for_log,
     wait_until_recorded,
@@ -45,6 +46,13 @@ import runpy, sys, time
 from layerfair.supervisor import service
 service.save_disk_version = lambda *arguments: time.sleep(15)
 sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
+"""
+FAIL_ETCD = """
+from layerfair.supervisor import etcd_process
+build_command = etcd_process._build_command
+etcd_process._build_command = lambda *arguments, **options: [
+    *build_command(*arguments, **options), "--peer-key-file=absent.pem"
+]
 """
 STALL_WRITE = """
 import time
@@ -350,11 +358,10 @@ def has_etcd_member(server):
         return any(child.net_connections() for child in children)
 
 
-@mark_known_issue("a rebooted disk that lags cannot be told from one that has lost writes")
 async def test_rebooted_lagging_disk_replaces_a_peer_without_etcd(start_metadata_cluster):
     async def has_quorum():
         is_waiting = "must form a majority first" in c.log_path.read_text()
-        check_promise(not is_waiting, "two intact servers of three wait for an operator")
+        assert not is_waiting, "two intact servers of three wait for an operator"
         async with connect_to_member(c) as member:
             return await member.read("version")
 
@@ -362,9 +369,40 @@ async def test_rebooted_lagging_disk_replaces_a_peer_without_etcd(start_metadata
     c.pause()
     b.kill(), a.kill()  # The paused server receives no entry of the next term.
     await start_servers([a, b])
+    await pause_at_same_entry([a, b])
     prevent_etcd_start(b)
     reboot_servers(servers)
     await retry_until(has_quorum)
+
+
+@pytest.mark.parametrize("is_reverted", [False, True], ids=["intact", "reverted"])
+async def test_peer_whose_etcd_fails_yields_to_a_rebooted_lagging_disk(
+    start_metadata_cluster, is_reverted
+):
+    """It must not if only its own log has the last write."""
+    a, b, c = servers = (cluster := await start_metadata_cluster(3)).servers
+    if is_reverted:
+        restore_disk(a, await write_unrecorded_value(cluster, b"2"))
+        PositionCopies(a.config).memory_path.unlink()
+    else:
+        b.kill()
+        await transfer_leadership(a, c)
+        c.kill()
+        async with connect_to_member(a) as member:  # The leader's log then has a later entry.
+            await asyncio.gather(member.read(), return_exceptions=True)
+        a.kill()
+    PositionCopies(c.config).memory_path.unlink()
+    b.log_path.unlink()
+    start_with_patch(b, FAIL_ETCD)
+    a.start(), c.start()
+    if is_reverted:
+        await wait_for_log(b, "(?s)(etcd exited.*){5}")
+        assert not (await fetch_report(c)).is_etcd_running
+    else:
+        assert await read_value(c) == b"1"
+    b.kill()
+    b.start()
+    assert [await read_value(server) for server in servers] == [b"2" if is_reverted else b"1"] * 3
 
 
 @pytest.mark.parametrize("is_destroyed", [False, True], ids=["resumed", "destroyed"])

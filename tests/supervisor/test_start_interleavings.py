@@ -17,6 +17,7 @@ BOUNDS = [
     Bounds(3, "stop partition write outage partition", is_symmetry_assumed=True),
     Bounds(3, "stop loss partition write loss partition"),
     Bounds(3, "stop partition stop partition write loss"),
+    Bounds(3, "write outage withdraw"),
     Bounds(5, "stop loss partition write loss", is_symmetry_assumed=True),
 ]
 if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md has their durations.
@@ -27,6 +28,10 @@ if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md h
         Bounds(3, "outage write read outage confirm partition", is_symmetry_assumed=True),
         Bounds(3, "any any any any", is_symmetry_assumed=True),
         Bounds(3, "write stop outage partition"),
+        Bounds(3, "write outage withdraw outage", is_symmetry_assumed=True),
+        Bounds(3, "write outage withdraw confirm partition", is_symmetry_assumed=True),
+        Bounds(3, "outage withdraw stall write outage", is_symmetry_assumed=True),
+        Bounds(5, "write outage withdraw", is_symmetry_assumed=True),
         Bounds(3, "write outage confirm stop partition"),
         Bounds(3, "write stop outage stop partition", is_symmetry_assumed=True),
         Bounds(3, "stop partition stop partition write outage", is_symmetry_assumed=True),

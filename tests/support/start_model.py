@@ -47,6 +47,7 @@ class Server:
     has_fault: bool = False
     marked_names: frozenset[str] = frozenset()
     is_confirmed: bool = False
+    is_withdrawn: bool = False
     witness_names: frozenset[str] = frozenset()
     """Those of a clean stop, until the next record."""
     # In /dev/shm:
@@ -112,6 +113,7 @@ class Bounds:
     """Events in their order, each of which may be skipped: `write`, `read`, `outage`, `confirm`,
     `partition` (polls that miss peers), `stall` (a poll that takes effect later), `any` of these,
     `stop` (a clean stop with witnesses, with or without a reboot), or `loss` (of one disk's data).
+    With `withdraw`, servers whose etcd has exited give up their proof and rank.
     Complete polls, the end of a stall and the saving of records occur anywhere, without a limit."""
     is_symmetry_assumed: bool = False
     """Visit only one of the states that differ in the servers' order, although names break ties."""
@@ -185,6 +187,7 @@ def build_report(index, server, has_previous_token=False):
         last_entry=server.reported_entry,
         database_state="unverified",
         is_start_announced=server.is_announced,
+        is_withdrawn=server.is_withdrawn and server.is_proven is not None,
         marked_peer_names=() if server.is_proven is None else tuple(server.marked_names),
         has_reached_quorum=server.has_reached_quorum,
         session_tokens=SessionTokens(TOKEN, TOKEN if has_previous_token else None),
@@ -199,7 +202,8 @@ def check_disk(server, reports):
     if server.has_fault or not server.log or is_old:
         return server.update(has_fault=True, reported_entry=entry), False
     is_confirmed = server.is_confirmed
-    if not (is_proven := (bool(memory_entry) and entry >= server.start_entry) or is_confirmed):
+    is_current = bool(memory_entry) and entry >= server.start_entry and not server.is_withdrawn
+    if not (is_proven := is_current or is_confirmed):
         record = build_record(0, server)
         is_proven = is_confirmed = clean_stop.is_confirmed_by_witnesses(record, entry, reports)
     marked_names = server.marked_names
@@ -225,6 +229,8 @@ def apply_decision(server, decision):
         case Start():
             if server.is_proven or decision.has_barrier:
                 server = resume_recording(server)
+            if decision.has_barrier:
+                server = server.update(is_withdrawn=False)
             return server.update(is_running=True, is_announced=True, contacted_names=frozenset())
     assert isinstance(decision, Rejoin)
     return None
@@ -256,6 +262,7 @@ class StartModel:
             is_confirmed=is_confirmed,
             last_entry=server.reported_entry,
             is_start_announced=server.is_announced,
+            is_withdrawn=server.is_withdrawn,
             marker_paths=dict.fromkeys(server.marked_names, Path()),
             witness_waiver_path=Path(),
         )
@@ -331,6 +338,7 @@ class StartModel:
             "has_fault",
             "marked_names",
             "is_confirmed",
+            "is_withdrawn",
             "witness_names",
             *MEMORY_FIELDS,
             "has_lost_data",
@@ -340,6 +348,7 @@ class StartModel:
         emptied = REBOOTED_SERVER.update(log=(), has_fault=True, has_lost_data=True)
         kinds = {rebooted: "reboot", killed: "kill", emptied: "empty disk"}
         has_later_files = bool(server.marked_names or server.has_fault or server.witness_names)
+        has_later_files |= server.is_withdrawn
         copies = {
             length: REBOOTED_SERVER.update(log=server.log[:length])
             for length in range(1, len(server.log) + has_later_files)
@@ -375,7 +384,7 @@ class StartModel:
             if server.has_fault or server.stalled_result:
                 continue
             # Without the file in /dev/shm, only a confirmation can have proven a waiting disk.
-            is_confirmed = server.is_confirmed or not server.memory_entry
+            is_confirmed = server.is_confirmed or server.is_withdrawn or not server.memory_entry
             is_proven, has_witnesses = bool(server.is_proven), bool(server.witness_names)
             if not clean_stop.may_record_stop(
                 server.is_running, is_proven, is_confirmed, has_witnesses
@@ -440,6 +449,15 @@ class StartModel:
                 confirmed = server.update(is_confirmed=True, is_proven=is_proven)
                 yield ("confirm", index), state.replace_server(index, confirmed)
 
+    def iterate_withdrawals(self, state):
+        """Any server's etcd can exit, whatever `should_withdraw` would say."""
+        for index, server in enumerate(state.servers):
+            if not (server.has_fault or server.is_withdrawn or server.stalled_result):
+                fields = dict.fromkeys(["is_running", "is_announced", "has_reached_quorum"], False)
+                fields["reported_entry"] = get_last_entry(server.log)
+                exited = server.update(is_withdrawn=True, is_proven=None, **fields)
+                yield ("withdraw", index), state.replace_server(index, exited)
+
     def can_lose_write(self, state):
         logs = (self.elect_log(state, quorum) for quorum in self.list_quorums(state))
         return any(state.acknowledged_term not in log for log in logs)
@@ -475,6 +493,7 @@ class StartModel:
         steps_by_event = {  # A repeated step lets one event affect any set of servers.
             "confirm": (self.iterate_confirmations, True),
             "partition": (self.iterate_partitions, True),
+            "withdraw": (self.iterate_withdrawals, True),
             "stall": (self.iterate_stalls, False),
             "write": (self.iterate_writes, False),
             "read": (self.iterate_reads, False),

@@ -19,7 +19,7 @@ from layerfair.supervisor.etcd_process import get_database_path, get_etcd_direct
 from layerfair.supervisor.file_scrub import find_database_damage
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.peers import PeerReport, Peers
-from layerfair.supervisor.raft_log import delete_unused_log, read_log_end
+from layerfair.supervisor.raft_log import delete_unused_log
 from layerfair.supervisor.start_decision import (
     Decision,
     DiskState,
@@ -35,8 +35,14 @@ from layerfair.supervisor.start_decision import (
     decide_start,
     find_rollback,
     is_quorum_view_needed,
+    should_withdraw,
 )
-from layerfair.supervisor.unproven_peers import read_markers, save_unproven_peers
+from layerfair.supervisor.unproven_peers import (
+    get_withdrawal_path,
+    read_markers,
+    save_unproven_peers,
+    save_withdrawal,
+)
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 
 ABSENT_PEER_TIMEOUT_SECONDS = 2.0
@@ -57,12 +63,11 @@ async def _check_files(
         applied_index = await asyncio.to_thread(read_applied_index, database_path)
         if not disk.database_damage:
             disk.database_damage = await asyncio.to_thread(find_database_damage, config)
-        log_end = await read_log_end(directory, lambda path: path.read_bytes())
+        log_end = await disk.read_log_end()
     except OSError as error:
         if error.errno not in DAMAGE_ERRORS:
             raise
         return f"a file in {directory} is unreadable: {error.strerror}", True
-    disk.last_entry = log_end.last_term, log_end.last_index
     description = f"the Raft log ends at entry {log_end.last_index}"
     if log_end.last_index < record.log_index:
         return f"{description}, and it had entry {record.log_index}", True
@@ -106,6 +111,9 @@ async def _update_disk_state(
         has_cluster_run = any(r.record and not r.record.is_founding for r in reports.values())
         disk.is_proven = disk.copies.is_proven(record, is_log_suspect, has_cluster_run)
         is_confirmed = disk.copies.is_confirmed(record)
+        disk.is_withdrawn = get_withdrawal_path(config, record).exists()
+        if disk.is_withdrawn:
+            disk.is_proven = disk.is_proven and is_confirmed
         if not (disk.is_proven or is_log_suspect):
             disk.is_proven = is_confirmed = _is_confirmed_without_operator(config, disk, reports)
         disk.is_confirmed = is_confirmed
@@ -126,6 +134,7 @@ async def _update_disk_state(
         database_damage=disk.database_damage,
         defect=defect,
         is_start_announced=disk.is_start_announced,
+        is_withdrawn=disk.is_withdrawn,
         marker_paths=read_markers(config, record) if record and is_confirmed else {},
         witness_waiver_path=None if waiver_path and waiver_path.exists() else waiver_path,
     )
@@ -211,8 +220,12 @@ async def find_disk_fault(
     peers: Peers,
     condition: MetadataCondition,
     defect: str | None,
+    is_failing: bool,
 ) -> str | None:
-    """Return why the disk can now be discarded, or None once it is safe to start etcd on it."""
+    """Return why the disk can now be discarded, or None once it is safe to start etcd on it.
+
+    `is_failing` means that the latest runs of etcd were all short.
+    """
     is_log_suspect = False
     if record := disk.record:
         if not (record.fault or record.is_rollback_accepted):
@@ -227,6 +240,10 @@ async def find_disk_fault(
     while True:
         reports = await peers.fetch_reports()
         state = await _update_disk_state(config, disk, reports, is_log_suspect, defect)
+        is_due = is_failing and not (state.fault or state.is_withdrawn or state.is_confirmed)
+        if record and is_due and should_withdraw(state, reports.values()):
+            await asyncio.to_thread(save_withdrawal, config, record)
+            state = await _update_disk_state(config, disk, reports, is_log_suspect, defect)
         decision, has_barrier = await _probe_and_decide(
             state, peers, reports, has_barrier, ready_time
         )
@@ -234,6 +251,9 @@ async def find_disk_fault(
             case Start():
                 disk.is_start_announced = True
                 disk.is_proven = disk.is_proven or decision.has_barrier
+                if record and disk.is_withdrawn and decision.has_barrier:
+                    get_withdrawal_path(config, record).unlink(missing_ok=True)
+                    disk.is_withdrawn = False
                 if record and decision.is_rollback_cancelled:
                     await disk.save_record(
                         record.model_copy(update={"is_rollback_accepted": False})

@@ -3,10 +3,13 @@
 import asyncio
 import logging
 from contextlib import suppress
+from pathlib import Path
 
 from layerfair.config import ServerConfig
 from layerfair.supervisor.disk import DiskRecord, discard_disk, load_record, save_record
 from layerfair.supervisor.disk_proof import PositionCopies
+from layerfair.supervisor.etcd_process import get_etcd_directory
+from layerfair.supervisor.raft_log import LogEnd, read_log_end
 
 logger = logging.getLogger(__name__)
 
@@ -20,10 +23,14 @@ class LocalDisk:
         """Whether the disk is known to be the one that this server wrote last, once checked."""
         self.is_confirmed = False
         """The proof is that of an operator or of witnesses. See `DiskState`."""
+        self.is_withdrawn = False
+        """See `PeerReport`."""
         self.has_started = False
         """The latest check has ended, and let etcd start."""
         self.last_entry = (0, 0)
         """The term and index at which the Raft log ended in the latest check."""
+        self.is_log_unread = False
+        """etcd has run since. Peers can no longer ask it for the entries that it has received."""
         self.database_damage: str | None = None
         """Kept until the files are discarded, since etcd may rewrite the damaged page."""
         self.is_start_announced = False
@@ -54,7 +61,7 @@ class LocalDisk:
                 raise
             self.record = self._add_fault(record)
             if self.record.fault is None:  # Such a record follows a quorum.
-                self.is_proven = True
+                self.is_proven, self.is_withdrawn = True, False
 
     def _add_fault(self, record: DiskRecord) -> DiskRecord:
         return record.model_copy(update={"fault": self.record and self.record.fault})
@@ -71,6 +78,11 @@ class LocalDisk:
         if fault and self.record:
             with suppress(OSError):
                 await self.save_record(self.record)
+
+    async def read_log_end(self) -> LogEnd:
+        log_end = await read_log_end(get_etcd_directory(self._config), Path.read_bytes)
+        self.last_entry, self.is_log_unread = (log_end.last_term, log_end.last_index), False
+        return log_end
 
     def get_last_entry(self) -> tuple[int, int]:
         """Return `last_entry`, or a later entry that was recorded since."""

@@ -114,6 +114,8 @@ class PeerReport(_PeerMessage):
     has_reached_quorum: bool = False
     """The running etcd process has answered a read, even if its database is unverified."""
     content_digest: ContentDigest | None = None
+    is_withdrawn: bool = False
+    """Its etcd keeps failing, so it has durably given up its disk's proof and its rank."""
     has_database_space: bool = False
     """The running member's database is far enough from its quota to end a NOSPACE alarm."""
     session_tokens: SessionTokens = SessionTokens()

@@ -75,6 +75,7 @@ PEER_POLL_INTERVAL_SECONDS = 5.0
 RESTART_SPACING_SECONDS = 5.0
 STABLE_RUN_SECONDS = 60.0
 MAX_DAMAGE_REPORTS = 3
+MIN_FAILED_START_COUNT = 3
 # Doubles after each expiry, so that a large database on a slow link eventually has enough time.
 FIRST_PROMOTION_TIMEOUT_SECONDS = 45.0
 MAX_RESTART_DELAY_SECONDS = 5.0
@@ -114,6 +115,7 @@ class _Supervisor:
         self._quota: QuotaMaintainer | None = None  # Of the latest run of etcd.
         self._quota_stop_count = 0
         self._has_leader = False
+        self._restart_count = 0  # Of consecutive short runs.
         self._damage_report_count = 0
         self._damage: str | None = None  # Found by a scrub. The member's votes are still valid.
         self._has_served_damage = False
@@ -136,7 +138,7 @@ class _Supervisor:
             is_etcd_running=self._scrubber is not None,
             is_migrated=self._peers.is_migrated(),
             is_disk_proven=self._disk.is_proven,
-            last_entry=self._disk.get_last_entry(),
+            last_entry=(0, 0) if self._disk.is_log_unread else self._disk.get_last_entry(),
             database_state=self._scrubber.database_state if self._scrubber else "unverified",
             is_database_malformed=is_malformed,
             is_database_copy=scrubber.provenance.is_copy() if scrubber else False,
@@ -149,6 +151,7 @@ class _Supervisor:
             marked_peer_names=self._disk.marked_peer_names,
             has_reached_quorum=scrubber.has_reached_quorum if scrubber else False,
             content_digest=scrubber.digests.read_digest() if scrubber else None,
+            is_withdrawn=self._disk.is_withdrawn,
             has_database_space=bool(scrubber and self._quota and self._quota.has_space),
         )
 
@@ -173,7 +176,6 @@ class _Supervisor:
             raise
 
     async def _restart_member_forever(self) -> NoReturn:
-        restart_count = 0
         while True:
             start_time = time.monotonic()
             try:
@@ -182,9 +184,9 @@ class _Supervisor:
                 logger.error("cannot run etcd: %s", error)
             self._disk.is_start_announced = False
             is_stable = time.monotonic() - start_time > STABLE_RUN_SECONDS
-            restart_count = 0 if is_stable else restart_count + 1
+            self._restart_count = 0 if is_stable else self._restart_count + 1
             await asyncio.sleep(
-                min(RETRY_DELAY_SECONDS * restart_count**2, MAX_RESTART_DELAY_SECONDS)
+                min(RETRY_DELAY_SECONDS * self._restart_count**2, MAX_RESTART_DELAY_SECONDS)
             )
 
     async def _find_fault(self) -> str | None:
@@ -194,7 +196,14 @@ class _Supervisor:
             self._has_promotion_timed_out or self._damage_report_count >= MAX_DAMAGE_REPORTS
         )
         defect = self._damage or ("etcd keeps failing on it" if is_failing else None)
-        return await find_disk_fault(self._config, self._disk, self._peers, self._condition, defect)
+        return await find_disk_fault(
+            self._config,
+            self._disk,
+            self._peers,
+            self._condition,
+            defect,
+            self._restart_count >= MIN_FAILED_START_COUNT,
+        )
 
     async def _run_member(self) -> None:
         """Start etcd once it is safe to, and return when it has exited."""
@@ -213,7 +222,7 @@ class _Supervisor:
         check_cluster_version(version, None if fault else read_disk_version(config), peer_versions)
         self._has_promotion_timed_out = False
         self._peers.session = create_session(address.name)  # The witnesses confirm only one start.
-        self._disk.has_started = True
+        self._disk.has_started, self._disk.is_log_unread = True, False
 
         record = self._disk.record
         if record is None or fault is not None:
@@ -256,6 +265,7 @@ class _Supervisor:
             etcd.child.returncode,
             "damaged files" if etcd.has_reported_damage else "no damage to its files",
         )
+        await self._disk.read_log_end()
 
     async def _monitor_process(
         self, process: subprocess.Popen[bytes], record: DiskRecord, provenance: Provenance
@@ -294,6 +304,7 @@ class _Supervisor:
                     return done.pop().result()
         finally:
             self._scrubber, self._log_recorder, self._condition.is_blocked = None, None, True
+            self._disk.is_log_unread = True
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)

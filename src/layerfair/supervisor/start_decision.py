@@ -39,6 +39,7 @@ class DiskState:
     defect: str | None = None
     """Damage that leaves the Raft log valid, so the member resumes if the others lack a quorum."""
     is_start_announced: bool = False
+    is_withdrawn: bool = False
     marker_paths: Mapping[str, Path] = field(default_factory=dict)
     """The existing files of `unproven_peers`, by server name."""
     witness_waiver_path: Path | None = None
@@ -274,7 +275,7 @@ def _describe_absent_witnesses(disk: DiskState, reports: Collection[PeerReport])
 
 def _find_unsafe_election(disk: DiskState, reports: Collection[PeerReport]) -> Wait | None:
     """Return a `Wait` if this member's vote could elect a leader without the latest log."""
-    probes = (Probe.COMMITTED_ENTRIES,) if _has_latest_reported_log(disk, reports) else ()
+    probes = (Probe.COMMITTED_ENTRIES,) if _find_latest_entry(disk, reports) else ()
     if _is_outranked(disk, reports):
         return Wait(
             "this disk may have lost its last writes, so the other servers must form a majority "
@@ -289,27 +290,44 @@ def _find_unsafe_election(disk: DiskState, reports: Collection[PeerReport]) -> W
     return Wait(reason, probes) if reason else None
 
 
-def _has_latest_reported_log(disk: DiskState, reports: Collection[PeerReport]) -> bool:
-    """A peer of an earlier release, or one that has not checked its disk, reports entry (0, 0)."""
-    count = sum((0, 0) < report.last_entry <= disk.last_entry for report in reports)
-    return not disk.database_damage and count == len(disk.server_names) - 1
+def _list_voter_entries(reports: Iterable[PeerReport]) -> list[LogEntry]:
+    return [
+        report.last_entry
+        for report in reports
+        if report.has_usable_disk and report.record and report.record.is_voter
+        if not report.is_database_malformed
+    ]
+
+
+def _find_latest_entry(disk: DiskState, reports: Collection[PeerReport]) -> LogEntry | None:
+    """Return the latest entry of all servers, if every quorum with this member holds it.
+
+    A peer of an earlier release, or one that has not checked its disk, reports entry (0, 0).
+    """
+    entries = [report.last_entry for report in reports if report.last_entry > (0, 0)]
+    if disk.database_damage or len(entries) < len(disk.server_names) - 1:
+        return None
+    latest_entry = max(disk.last_entry, *entries)
+    is_replicated = _list_voter_entries(reports).count(latest_entry) >= disk.majority_count
+    return latest_entry if is_replicated or latest_entry == disk.last_entry else None
 
 
 def _has_latest_log(
     disk: DiskState, reports: Collection[PeerReport], results: ProbeResults
 ) -> bool:
-    """Return whether the log has every entry that any server knows to be committed."""
-    if (entries := results.committed_entries) is None:
+    """Return whether each quorum with this log has every entry that is known to be committed."""
+    entries, latest_entry = results.committed_entries, _find_latest_entry(disk, reports)
+    if entries is None or latest_entry is None:
         return False
 
     # A report covers the acknowledged writes, but not the entries of later reads.
     def is_covered(voter: PeerReport) -> bool:
         if (entry := entries[voter.server_name]) is None:  # etcd answers after its first quorum.
             return voter.database_state == "unverified" and not voter.has_reached_quorum
-        return entry <= disk.last_entry
+        return entry <= latest_entry
 
     voters = (report for report in reports if report.is_voting)
-    return _has_latest_reported_log(disk, reports) and all(map(is_covered, voters))
+    return all(map(is_covered, voters))
 
 
 def _is_outranked(disk: DiskState, reports: Collection[PeerReport]) -> bool:
@@ -325,10 +343,33 @@ def _is_outranked(disk: DiskState, reports: Collection[PeerReport]) -> bool:
     own_rank = not disk.database_damage, disk.last_entry, disk.server_name
     if not record.may_be_voter:  # No quorum needs it, unless it was reverted after its promotion.
         own_rank = _LOWEST_RANK
+    # A withdrawn disk comes last, unless it has a later entry than every disk that may start.
+    entries = _list_voter_entries(report for report in reports if not report.is_withdrawn)
+    if record.is_voter and not (disk.is_withdrawn or disk.database_damage):
+        entries.append(disk.last_entry)
+    latest_entry = max(entries, default=(0, 0))
+    if disk.is_withdrawn and disk.last_entry <= latest_entry:
+        own_rank = _LOWEST_RANK
     # A running member is part of that majority, whatever its rank.
     waiting = [report for report in reports if not report.may_be_voting]
-    count = len(reports) - len(waiting) + _count_better_disks(own_rank, waiting)
+    ranked = [
+        report
+        for report in waiting
+        if not report.is_withdrawn or report.is_disk_proven or report.last_entry > latest_entry
+    ]
+    if own_rank == _LOWEST_RANK:  # Two such disks must not each count on the other to wait.
+        ranked = waiting
+    count = len(reports) - len(waiting) + _count_better_disks(own_rank, ranked)
     return count >= disk.majority_count
+
+
+def should_withdraw(disk: DiskState, reports: Collection[PeerReport]) -> bool:
+    """Return whether a member whose etcd keeps failing should let a waiting peer rank before it."""
+    return (
+        not _list_absent_names(disk, reports)
+        and any(not report.is_withdrawn for report in _list_waiting_unproven_peers(reports))
+        and any(entry >= disk.last_entry for entry in _list_voter_entries(reports))
+    )
 
 
 def _get_rank(report: PeerReport) -> _Rank:

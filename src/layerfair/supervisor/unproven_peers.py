@@ -37,6 +37,17 @@ def _create_marker(config: ServerConfig, path: Path) -> None:
         raise
 
 
+def get_withdrawal_path(config: ServerConfig, record: DiskRecord) -> Path:
+    """While this file exists, the server treats its own disk as unproven, and ranks it last."""
+    join_revision, sequence = record.position
+    return config.metadata_directory / f"withdrawn-v1-{join_revision}-{sequence}"
+
+
+def save_withdrawal(config: ServerConfig, record: DiskRecord) -> None:
+    with suppress(OSError):
+        _create_marker(config, get_withdrawal_path(config, record))
+
+
 def select_unproven_peers(
     marked_names: Iterable[str], reports: Mapping[str, PeerReport]
 ) -> set[str]:
