@@ -26,6 +26,21 @@ One outage kills, reboots, reverts or empties any set of servers, of which at mo
 
 None loses a write. Each time is from one run on one core of a busy machine. The last seven rows need `LAYERFAIR_DEEP_ENUMERATION=1`.
 
+These schedules were added with [withdrawals](bugs/reboot-waits-for-unstartable-peer.md) and with [stops during a start](bugs/clean-stop-during-start-needs-operator.md).
+None loses a write.
+
+| Servers | Schedule | Symmetry assumed | States |
+|---|---|---|---|
+| 3 | write outage withdraw outage | yes | 66,491 |
+| 3 | write outage withdraw confirm partition | yes | 30,471 |
+| 3 | outage withdraw stall write outage | yes | 157,123 |
+| 5 | write outage withdraw | yes | 903,837 |
+| 3 | stop partition stop partition write outage | yes | 60,157 |
+| 3 | write stop outage stop partition | yes | 10,146 |
+| 3 | write outage confirm stop partition | no | 35,099 |
+
+They refuted two first versions: one that ranked a withdrawn disk last although an operator had confirmed it, and one with an outdated report after etcd's exit.
+
 The model omits membership changes, accepted rollbacks, malformed databases, peers of earlier releases, a term that a reverted disk uses again, and
 reports of one poll that date from different moments. It has its own counterpart of the code that reads and writes the disk's files.
 It checks safety, not progress.

@@ -1,6 +1,6 @@
 # A rebooted server waited for a peer that could not run etcd
 
-Fixed for a server whose log is not behind, and otherwise open.
+Partly open: a peer whose etcd runs, or hangs, without being able to vote.
 
 - **Found by:** a model tester of the core, and one of the operator's tools. It is a regression of
   [this fix](rebooted-disk-without-last-second-votes.md).
@@ -16,9 +16,14 @@ Fixed for a server whose log is not behind, and otherwise open.
   disk by ten reads. It elected a leader without those committed entries, and the intact server could not follow. A starting server now
   also asks each running etcd for its commit index. The same test covers that.
 - **Cost:** None.
-- **Still open:** A rebooted server whose log is behind, unless the witnesses of a [clean stop](../clean-stops.md) confirm it. It may have lost a write, and the failing peer may start at any moment and elect a
-  leader with it, so a timeout is unsafe. If only the failing peer has the later entries, no fix is possible. Otherwise that peer would have
-  to promise durably not to vote, which was not attempted. The testers' cases with a full disk and a damaged snapshot file passed once each.
-  That with a blocked port passed in 3 of 5 runs, with equal logs. In the one failure whose logs were read, the blocked server had one more entry.
+- **Second fix,** for a rebooted server whose log is behind. It starts if all are present and a majority of the others report the latest entry,
+  since every quorum then includes one of them. And a server whose etcd has exited three times in a row while such a peer waits **withdraws**:
+  it creates a file, treats its own disk as unproven, and ranks last as long as another log covers its own. The others' first barrier ends that.
+- **Found on the way:** The enumeration lost a write once it let etcd exit inside a running process. The report then had an outdated entry, and no
+  etcd could be asked. The supervisor now reads the log's end after each exit, and reports none until then.
+- **Cost of the second fix:** If a third server fails between the withdrawal and that barrier, the withdrawn disk needs `--confirm-disk`.
+- **Still open:** The failing peer's etcd keeps running, as behind a blocked `etcd_peer_port`, and its log differs from the latest. It may elect a leader
+  at any moment, so a timeout is unsafe. If only the failing peer has the later entries, no fix is possible.
 - **Tests:** `tests/supervisor/test_disk_proofs_at_start.py`: `test_rebooted_disk_with_every_recorded_write_starts`,
-  `test_rebooted_disks_with_equal_logs_all_start`, and the expected failure `test_rebooted_lagging_disk_replaces_a_peer_without_etcd`.
+  `test_rebooted_disks_with_equal_logs_all_start`, `test_rebooted_lagging_disk_replaces_a_peer_without_etcd` and
+  `test_peer_whose_etcd_fails_yields_to_a_rebooted_lagging_disk`. The open part is the latter's case `hanging`.

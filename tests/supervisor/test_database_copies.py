@@ -3,12 +3,14 @@
 import asyncio
 import os
 import re
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from support.cluster import copy_deployment, wait_until
 from support.commands import run_command
 from support.etcd_versions import OLDER_ETCD, requires_older_etcd
+from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import (
     POSTPONE_COMPARISONS,
     connect,
@@ -309,6 +311,32 @@ async def test_keys_are_restored_after_a_snapshot_has_replaced_the_last_intact_d
     await assert_servers_resume(servers)
     assert get_database_path(intact.config).stat().st_ino != inode
     assert re.search("restored . of its keys", intact.log_path.read_text())
+
+
+@mark_known_issue("no transaction can repair a malformed file")
+async def test_lagging_intact_database_survives_a_malformed_leader(start_metadata_cluster):
+    damaged, intact, lagging = await stop_third_server(await start_metadata_cluster(3))
+    intact.kill()
+    await start_servers([lagging])
+    await transfer_leadership(damaged, lagging)
+    await force_snapshot_for_absent_servers(damaged)
+    for server in (damaged, lagging):  # As if the second had copied the damage.
+        server.kill()
+        content = get_database_path(server.config).read_bytes()
+        # The entry's own revision then differs from its position in the file.
+        match = re.search(rb"(?s)\x0a\x07receipt\x10.\x18(.)", content)
+        modify_value(server, re.escape(match[0]), match[0][:-1] + bytes([match[1][0] ^ 1]))
+    inode = get_database_path(intact.config).stat().st_ino
+    for server in (damaged, intact, lagging):
+        server.start()
+    await wait_for_log(intact, "malformed")
+    assert get_retained_database_path(intact.config).stat().st_ino == inode
+    snapshot = None
+    async with connect(intact) as store:
+        with suppress(TimeoutError):
+            snapshot = await retry_until(lambda: store.read("receipt"), timeout=15)
+    check_promise(snapshot is not None, "the servers do not resume from the retained database")
+    assert snapshot.get("receipt").value == ORIGINAL_VALUE
 
 
 async def test_copy_confirms_no_read_of_its_running_source(start_metadata_cluster):

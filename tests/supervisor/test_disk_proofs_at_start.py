@@ -121,7 +121,8 @@ scrub.compare_with_peers = stall_comparison
 """
 STALL_AFTER_BARRIER = """
 import asyncio
-from layerfair.supervisor import disk_check
+from layerfair.supervisor import disk_check, start_decision
+start_decision._find_latest_entry = lambda *arguments: None  # Equal logs would need no barrier.
 fetch_view = disk_check._fetch_quorum_view
 async def fetch_and_stall(disk, *arguments):
     view = await fetch_view(disk, *arguments)
@@ -375,11 +376,19 @@ async def test_rebooted_lagging_disk_replaces_a_peer_without_etcd(start_metadata
     await retry_until(has_quorum)
 
 
-@pytest.mark.parametrize("is_reverted", [False, True], ids=["intact", "reverted"])
+@pytest.mark.parametrize(
+    "case",
+    [
+        "exiting",
+        "reverted",
+        pytest.param("hanging", marks=mark_known_issue("a started etcd may vote at any moment")),
+    ],
+)
 async def test_peer_whose_etcd_fails_yields_to_a_rebooted_lagging_disk(
-    start_metadata_cluster, is_reverted
+    start_metadata_cluster, case
 ):
     """It must not if only its own log has the last write."""
+    is_reverted = case == "reverted"
     a, b, c = servers = (cluster := await start_metadata_cluster(3)).servers
     if is_reverted:
         restore_disk(a, await write_unrecorded_value(cluster, b"2"))
@@ -393,11 +402,19 @@ async def test_peer_whose_etcd_fails_yields_to_a_rebooted_lagging_disk(
         a.kill()
     PositionCopies(c.config).memory_path.unlink()
     b.log_path.unlink()
-    start_with_patch(b, FAIL_ETCD)
+    if case == "hanging":
+        await start_without_etcd(b)
+    else:
+        start_with_patch(b, FAIL_ETCD)
     a.start(), c.start()
     if is_reverted:
         await wait_for_log(b, "(?s)(etcd exited.*){5}")
         assert not (await fetch_report(c)).is_etcd_running
+    elif case == "hanging":
+        await wait_for_log(c, "must form a majority first")
+        with suppress(TimeoutError):
+            await asyncio.to_thread(wait_until, lambda: has_etcd_member(c), 10)
+        check_promise(has_etcd_member(c), "two intact servers of three wait for an operator")
     else:
         assert await read_value(c) == b"1"
     b.kill()

@@ -4,6 +4,7 @@ import asyncio
 import re
 import shutil
 import subprocess
+from base64 import b64encode
 from contextlib import suppress
 from dataclasses import replace
 
@@ -29,6 +30,7 @@ from layerfair.config import CONFIG_FILE_NAME
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
 from layerfair.metadata.gateway import QuotaExceededError
+from layerfair.supervisor.etcd_cluster import POSITIONS_PREFIX
 from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.quota import QuotaMaintainer
@@ -142,8 +144,13 @@ async def test_replaced_files_are_compared_at_the_revision_of_a_compaction(start
             await store.gateway.call("maintenance/defragment", {}, 60)
     for server in servers:
         server.resume()
-    for server in servers:
-        await wait_until_recorded(server, servers)  # Only a verified server publishes a position.
+    async with connect_to_member(servers[0]) as store:
+
+        async def have_published_positions():
+            entries = (await store.read(Range(POSITIONS_PREFIX, is_prefix=True))).list("")
+            return all(entry.revision > revision for entry in entries)
+
+        await retry_until(have_published_positions, 60)  # Only a verified server does that.
 
 
 @parametrize_etcd
@@ -174,6 +181,8 @@ async def test_restart_after_the_alarm_replays_no_refused_put(start_metadata_clu
     async with connect_to_member(a) as store:
         alarm = {"action": "ACTIVATE", "memberID": "1", "alarm": "NOSPACE"}
         await store.gateway.call("maintenance/alarm", alarm, 60)
+        # This deletion stores an applied index after the activation, which is then not replayed.
+        await store.gateway.call("kv/deleterange", {"key": b64encode(b"position-trigger").decode()})
         with pytest.raises(QuotaExceededError):
             await store.commit(Transaction(puts={"version": b"refused"}))
         await QuotaMaintainer(store, a.config)._reclaim_space(has_alarm=True)

@@ -58,6 +58,7 @@ def test_no_acknowledged_write_is_lost(bounds):
     ("function_name", "planted_result", "server_count", "schedule"),
     [
         ("_is_outranked", False, 3, "write outage"),
+        ("_list_voter_entries", [(9, 9)], 3, "write outage withdraw"),
         ("_has_latest_log", True, 3, "write outage"),
         ("_describe_missing_disks", None, 3, "write outage partition"),
         ("_describe_unproven_voters", None, 3, "write outage confirm"),

@@ -131,7 +131,7 @@ class QuotaMaintainer:
         peers: Peers | None = None,
         defragment: Callable[[], Awaitable[object]] | None = None,
     ) -> None:
-        self.has_space = False
+        self.has_space = self.has_had_space = False
         self.stop_reason: FullDatabaseError | None = None
         self._peers = peers
         self._defragment = defragment or partial(defragment_database, store, config)
@@ -152,6 +152,7 @@ class QuotaMaintainer:
                 continue
             has_alarm = "NOSPACE" in parse_alarms(status)
             self.has_space = int(status["dbSize"]) <= (1 - MIN_FREE_SHARE) * self._quota_bytes
+            self.has_had_space |= self.has_space
             has_seen_alarm = (has_alarm or has_seen_alarm) and not self.has_space
             if not has_alarm and self.has_space:
                 continue

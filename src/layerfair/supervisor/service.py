@@ -209,6 +209,8 @@ class _Supervisor:
         """Start etcd once it is safe to, and return when it has exited."""
         config, address = self._config, self._config.address
         if self._quota and (error := self._quota.stop_reason):
+            if self._quota.has_had_space:
+                self._quota_stop_count = 0
             await wait_for_space(
                 config, self._peers, self._condition, error, self._quota_stop_count
             )
