@@ -195,3 +195,15 @@ def test_total_beside_means_is_refused(tmp_path):
     table.to_csv(path := tmp_path / "table.csv", index=False)
     with pytest.raises(ConfigurationError, match=r"row 52 .* looks like a summary"):
         read_table(path, [*"abc"])
+
+
+@pytest.mark.parametrize("line", ["--,------,-------", "Subtotal,5,"])
+def test_row_that_is_no_record_is_refused_without_a_numeric_column(tmp_path, line):
+    (lines := create_lines()).insert(9, line)
+    with pytest.raises(ConfigurationError, match="row 10 "):
+        read_lines(tmp_path, lines, numeric_columns=[])
+
+
+def test_missing_value_of_the_only_column_is_a_record(tmp_path):
+    (table := pd.DataFrame({"x": [1, None, 2]})).to_csv(path := tmp_path / "x.csv", index=False)
+    pd.testing.assert_frame_equal(read_table(path, ["x"]), table)

@@ -144,7 +144,9 @@ def read_sheet_columns(sheet: Sheet, request: ColumnRequest) -> Columns:
     row_numbers = np.concatenate(row_blocks)
     values = _finish_numbers(columns, row_numbers, request.decimal, is_localized)
     if len(row_numbers) and (index := find_summary_row(values.values(), layout)) is not None:
-        content = layout.labels.get(index) or {n: float(v[index]) for n, v in values.items()}
+        content = layout.labels.get(index) or {n: c[index] for n, c in categories.items()} | {
+            n: float(v[index]) for n, v in values.items()
+        }
         raise ConfigurationError(
             f"row {row_numbers[index]} ({content!r:.200}) looks like a summary of other rows; "
             "delete it and any others, or move it if it is a record"

@@ -123,6 +123,8 @@ def iterate_records(sheet: Sheet) -> Iterator[tuple[int, Row]]:
     max_length = statistics.median_low(lengths or [len(header)])
     for number, row in enumerate(chain(sample, sheet.rows), len(sheet.titles) + 2):
         if not (text := "".join(row)) or text.isspace():
+            if delimiter and len(header) == len(row) == 1:  # CSV writers quote a lone empty cell.
+                yield number, [""]
             continue
         if normalize_column_name(row[0]) in first_cells:
             if (cells := normalize_row(row)) in skipped_rows:
@@ -141,6 +143,8 @@ def iterate_records(sheet: Sheet) -> Iterator[tuple[int, Row]]:
             )
         if delimiter and ("\n" in text or "\r" in text):
             _check_line_breaks(number, row, delimiter, width, profile)
+        if width > 1 and "--" in text and not text.strip("-+ "):
+            raise ConfigurationError(f"row {number} has only dashes; delete it")
         if 2 * count_filled_cells(row) <= profile.filled_count and profile.is_note(row):
             raise ConfigurationError(
                 f"row {number} ({next(filter(str.strip, row))!r:.80}) looks like a summary or a "

@@ -124,6 +124,8 @@ def find_summary_row(columns: Iterable[NDArray[np.float64]], layout: RowLayout) 
         is_largest |= is_dominant & (term_counts >= 2)
     is_improbable |= (dominant_counts >= 2) & (is_outer | has_empty_cell)
     is_summary |= (is_improbable & (2 * match_counts >= tested_counts)).any(axis=0)
+    if has_code.sum() >= _MIN_LONG_TERM_COUNT:  # Such a label is no code.
+        is_summary[list(layout.labels)] |= ~is_empty[list(layout.labels), 0]
     # A footer can also hold means, counts, or the sums of other rows than the file has.
     is_summary |= (
         is_footer & is_labeled & (is_largest | (gap_counts > 0) | has_code.any() & has_empty_cell)
