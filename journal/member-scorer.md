@@ -99,5 +99,13 @@ change of -13.8 points of AUC, and 100 trials each:
 | 30 | 98% | 93% | 17 |
 | 100 | 94% | 100% | 9 |
 
-A member with under about 30 positive rows therefore relies on the group's decision. Keeping the old scorer whenever the rows say
-too little was rejected without a measurement: the smallest members would never get a release.
+That rule alone let most large falls pass at 10 positive rows. The shares of 200 trials in which each rule keeps the previous scorer, for a true change of -14, 0 and +3 points:
+
+| Positive rows | The interval is below zero | **Or three quarters of it, for a fall of over 5 points** | Any measured fall |
+|---|---|---|---|
+| 1 | 0%, 0%, 0% | 2%, 1%, 1% | 68%, 35%, 28% |
+| 3 | 1%, 0%, 0% | 8%, 0%, 0% | 88%, 57%, 41% |
+| 10 | 22%, 0%, 0% | 80%, 8%, 2% | 99%, 47%, 23% |
+| 30 | 90%, 1%, 0% | 99%, 5%, 0% | 100%, 49%, 12% |
+
+The last rule blocks many better releases. A member with under about 10 positive rows therefore relies on the group's decision.

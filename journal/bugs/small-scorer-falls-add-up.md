@@ -5,5 +5,5 @@
 - **Cause:** Only the deployed file was compared.
 - **Fix:** After a fall, the better scorer is kept in a hidden file beside it, and a release must not be clearly worse than that one either.
 - **Cost:** One more file, and one more comparison while it exists.
-- **Open:** A few positive rows cannot show a fall: see [the interval](../member-scorer.md#the-interval), and `test_fall_is_detected_with_three_positive_rows`.
+- **Open:** A second rule now stops 80% of large falls with ten positive rows, instead of 22%, but fewer rows cannot show one. See [the interval](../member-scorer.md#the-interval), and `test_large_fall_is_mostly_detected_with_three_positive_rows`.
 - **Test:** `tests/scoring/test_update_scorer.py::test_small_falls_do_not_add_up`

@@ -243,12 +243,23 @@ def test_deduplicated_training_rows_of_coarse_features_are_accepted():
     check_held_out(*(parse_rows("", (x[:, :-1], x[:, -1])) for x in (training, rows[1500:])))
 
 
-@mark_known_issue("three positive rows cannot distinguish a worse release from chance")
-def test_fall_is_detected_with_three_positive_rows():
-    generator, labels = np.random.default_rng(0), np.repeat([1, 0], [3, 297])
-    detected_count = 0
-    for _ in range(4):
+def compute_refusal_share(positive_count, separation, trial_count):
+    """The previous scorer's classes have the separation 1.8. One of 1 is 14 points of AUC lower."""
+    generator, labels = np.random.default_rng(0), np.repeat([1, 0], [positive_count, 290])
+    results = []
+    for _ in range(trial_count):
         shared, first, second = generator.standard_normal((3, len(labels))) / np.sqrt(2)
-        scores = labels + shared + second, 1.8 * labels + shared + first
-        detected_count += compare_logits("auc", *map(to_logits, scores), labels).high < 0
-    check_promise(detected_count >= 2, "a fall of 14 points of AUC passed in most trials")
+        scores = separation * labels + shared + second, 1.8 * labels + shared + first
+        results.append(compare_logits("auc", *map(to_logits, scores), labels).is_worse)
+    return np.mean(results)
+
+
+@pytest.mark.slow
+def test_large_fall_is_mostly_detected_with_ten_positive_rows():
+    assert compute_refusal_share(10, 1.0, 30) > 0.5
+    assert compute_refusal_share(10, 2.1, 30) < 0.1
+
+
+@mark_known_issue("three positive rows cannot distinguish a worse release from chance")
+def test_large_fall_is_mostly_detected_with_three_positive_rows():
+    check_promise(compute_refusal_share(3, 1.0, 6) > 0.5, "a fall of 14 points mostly passed")

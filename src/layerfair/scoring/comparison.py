@@ -11,6 +11,7 @@ from layerfair.scoring.fitting import Floats, Labels
 
 _RESAMPLE_COUNT = 200
 _CONFIDENCE = 0.95
+_MIN_LARGE_FALL = 0.05
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,14 @@ class Comparison:
     gain: float
     low: float
     high: float
+
+    @property
+    def is_worse(self) -> bool:
+        """Whether the interval lies below zero or, after a large fall, three quarters of it do.
+
+        With few positive rows, the whole interval rarely does.
+        """
+        return self.high < 0 or self.gain < -max(_MIN_LARGE_FALL, self.high)
 
     def __str__(self) -> str:
         return (

@@ -133,7 +133,7 @@ def update_scorer(
             baseline_logits = _read_baseline(baseline, validation, metric)
             baseline_comparison = compare_with("baseline", baseline_logits)
         decision = _decide_deployment(previous, previous_comparison, metric)
-        if decision[0] and best_comparison and best_comparison.high < 0:
+        if decision[0] and best_comparison and best_comparison.is_worse:
             decision = _decide_deployment(best, best_comparison, metric)
         report = ScorerReport(
             release.number,
@@ -269,8 +269,9 @@ def _decide_deployment(
     name = f"the scorer of release {previous.report.release_number}"
     if comparison is None:
         return True, f"the validation rows have one class, so it was not compared with {name}"
-    if comparison.high < 0:
-        return False, f"its {describe_metric(metric)} is clearly below that of {name}"
+    if comparison.is_worse:
+        certainty = "clearly" if comparison.high < 0 else "probably far"
+        return False, f"its {describe_metric(metric)} is {certainty} below that of {name}"
     return (
         True,
         f"it is {'clearly better' if comparison.low > 0 else 'not clearly worse'} than {name}",
