@@ -8,5 +8,5 @@
   replacement if the module exports to the new program, and the release has another.
 - **Rejected:** Importing from the challenger's state directory, which may be on another machine.
 - **Cost:** One status request per load. Between a replacement and its first release, also a download of the latest version and an export.
-  Files without a program are not checked.
+  Files without a program are not checked. A repeated release of promoted weights is recognized while the promotion is among the last 20 releases.
 - **Tests:** `test_promoted_release_never_loads_with_the_champions_local_tensors`, `test_release_never_loads_into_the_architecture_that_replaced_it`.

@@ -5,7 +5,9 @@ from support.commands import read_json, run_command
 from support.torch_models import adapter, create_cluster, evaluate, nn, torch, train
 
 from layerfair import Client
+from layerfair.client.programs import normalize_program
 from layerfair.errors import ConfigurationError, InvalidModelError
+from layerfair.torch.program import export_program
 
 HEAD = ["2.*"]
 
@@ -93,6 +95,18 @@ def test_promoted_release_never_loads_with_the_champions_local_tensors(cluster):
     )
     adapter.load_released_model(kit, second := create_model())
     assert torch.equal(first[0].weight, second[0].weight)
+
+    version = read_json(cluster.admin_kit, "status")["releases"]["current"]["version"]
+    run_command(cluster.admin_kit, "model", "release", version)
+    with pytest.raises(ConfigurationError, match="release 3 was promoted"):
+        adapter.load_released_model(kit, create_model(), local_tensors=HEAD)
+
+
+def test_the_rate_of_dropout_does_not_distinguish_programs():
+    modules = [nn.Sequential(nn.Linear(8, 2), nn.Dropout(rate)) for rate in (0.1, 0.3)]
+    first, second = (export_program(module, None, module.state_dict()) for module in modules)
+    assert first != second
+    assert normalize_program(first) == normalize_program(second)
 
 
 def test_release_never_loads_into_the_architecture_that_replaced_it(cluster, tmp_path):

@@ -13,6 +13,7 @@ from layerfair.client.attachments import list_attachments
 from layerfair.client.download import Model
 from layerfair.client.errors import ApiError, EvaluationWindowClosedError
 from layerfair.client.local_model import LocalModel
+from layerfair.client.programs import normalize_program
 from layerfair.client.random_state import preserve_random_state
 from layerfair.client.releases import Release
 from layerfair.client.staged_tensors import LOCAL_FILE_NAME
@@ -144,6 +145,7 @@ class LoopComparison:
         if (releases := _fetch_releases(*clients)) is None:
             return None
         challenger, champion = releases
+        programs = program, challenger.program, champion.program
         if _list_shapes(challenger) != _list_shapes(champion):
             reason = "the models have other tensors"
         elif evaluation.uses_local_tensors or self.local_model.list_local_names():
@@ -153,7 +155,7 @@ class LoopComparison:
         elif names := self._list_changed_attachments(challenger, champion, champion_client):
             reason = f"the attachments differ in {', '.join(names)}"
         # Equal tensors do not show that the operators between them are equal.
-        elif len({program, challenger.program, champion.program} - {None}) > 1:
+        elif len(set(map(normalize_program, filter(None, programs)))) > 1:
             reason = "the programs in the model files differ"
         elif None in (program, champion.program) and not self._reproduces_loss(
             champion, champion_client

@@ -97,7 +97,11 @@ def find_release_tensors(
 def check_promoted_release(client: Client, release: Release, timeout: float | None) -> None:
     """Raise if `release` was a challenger's, for which this model has no local tensors."""
     report = client.get_release_report(release.number, timeout) or {}
-    if match := _PROMOTION_REASON.match(report.get("reason") or ""):
+    reports = [report]
+    if report.get("candidate_number") is None:  # A restore or a command can repeat the weights.
+        reports += client.transport.request_json("GET", "/v1/releases", timeout=timeout)["releases"]
+    reasons = [item.get("reason") or "" for item in reports if item.get("digest") == release.digest]
+    if match := next(filter(None, map(_PROMOTION_REASON.match, reasons)), None):
         raise ConfigurationError(
             f"release {release.number} was promoted from release {match[1]} of model {match[2]}, "
             "and the local tensors of this model were trained for other weights. Load that release "

@@ -15,6 +15,7 @@ from layerfair.client import Client, NoReleaseError, Release, WorseReleaseError
 from layerfair.client.best_versions import find_state_directory, load_best_version
 from layerfair.client.local_tensors import check_promoted_release, find_release_tensors
 from layerfair.client.member import MemberOptions, get_update_direction, iterate_versions
+from layerfair.client.programs import normalize_program
 from layerfair.client.update_builder import Arrays
 from layerfair.client.version_tensors import find_undiscarded_tensors, record_applied_updates
 from layerfair.errors import ConfigurationError, InvalidModelError
@@ -207,7 +208,8 @@ def fetch_release_tensors(
     ):
         program = client.fetch_model(timeout=get_remaining_seconds()).program
         module, tensors = unwrap_module(state.module), get_tensors(state.module)
-        if program and program != release.program and has_program(module, program, tensors):
+        is_changed = program and normalize_program(program) != normalize_program(release.program)
+        if program and is_changed and has_program(module, program, tensors):
             raise InvalidModelError(message)
     _check_own_scores(client, release, allow_worse, get_remaining_seconds())
     if state.local_names:

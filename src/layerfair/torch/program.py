@@ -20,6 +20,7 @@ import torch
 from torch import fx, nn
 from torch.export.graph_signature import InputKind
 
+from layerfair.client.programs import normalize_program
 from layerfair.client.random_state import preserve_random_state
 from layerfair.errors import InvalidModelError
 from layerfair.protocol.stand_in_tasks import decode_program_fields
@@ -232,7 +233,9 @@ def has_program(module: nn.Module, text: str, weights: Tensors) -> bool:
             name: torch.zeros(1, *shape, dtype=_decode_argument(dtype, {}))
             for name, dtype, shape in decode_program(text).inputs.values()
         }
-        return _export_program(module, inputs, weights) == text
+        return normalize_program(_export_program(module, inputs, weights)) == normalize_program(
+            text
+        )
     return False
 
 
