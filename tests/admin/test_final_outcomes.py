@@ -1,6 +1,7 @@
 """Outcomes and reports that later requests must not change."""
 
 import json
+import random
 from dataclasses import replace
 
 import pytest
@@ -10,14 +11,22 @@ from support.raw_api import RawApi, connect_members
 from layerfair import Evaluation
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.round_control import reject_round
-from layerfair.backup.manifest import build_snapshot
+from layerfair.backup.manifest import FORMAT_VERSION, Manifest, build_snapshot
+from layerfair.backup.restoration import load_metadata
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation, record_evaluation
 from layerfair.rounds.members import list_member_records
 from layerfair.rounds.receipts import derive_outcome
-from layerfair.rounds.records import Member, OpenRound, Published, Update
+from layerfair.rounds.records import (
+    Member,
+    OpenRound,
+    Published,
+    StoredEvaluation,
+    Update,
+    list_evaluations,
+)
 from layerfair.rounds.transitions import list_version_records
 from layerfair.storage.layout import ObjectReference, StoredModel
 
@@ -82,3 +91,17 @@ async def test_evaluation_is_not_saved_after_a_revocation(store, monkeypatch):
     with pytest.raises(RequestError, match="revoked"):
         await record_evaluation(store, evaluation, credential_key)
     assert not (await store.read(keys.build_range(keys.EVALUATIONS))).list(keys.EVALUATIONS)
+
+
+async def test_evaluations_are_loaded_in_few_transactions_and_keep_their_order(store):
+    def create_entry(member_id, revision):
+        value = encode_json(StoredEvaluation(member_id, 1, 0.5, 0.5, 10)).decode()
+        return keys.build_key(keys.EVALUATIONS, 1, member_id), value, revision
+
+    member_ids = [f"Cr\u00e9dit/{index}" for index in random.Random(0).sample(range(3000), 3000)]
+    entries = tuple(map(create_entry, member_ids, range(1, 3001)))
+    await load_metadata(Manifest(FORMAT_VERSION, 0, 1, "", "", {}, (), entries), store)
+    key, value, _ = create_entry("A late member", 0)
+    assert await store.commit(Transaction(puts={key: value.encode()})) < 10
+    loaded = list_evaluations(await store.read(keys.build_range(keys.EVALUATIONS)), 1)
+    assert [entry.member_id for entry in loaded] == [*member_ids, "A late member"]

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -208,7 +209,7 @@ def test_sealed_state_arrives_unchanged_through_crashes_of_both_deployments(
     expected = read_metadata(source)
 
     with ThreadPoolExecutor() as pool:
-        for point in (points := ("after_evaluate", "before_publish", "after_publish")):
+        for point in (points := ("after_commit", "before_publish", "after_publish")):
             injector.arm(point, "crash")
         finished = pool.submit(finish_move, target)
         for point in points:
@@ -220,7 +221,8 @@ def test_sealed_state_arrives_unchanged_through_crashes_of_both_deployments(
     moved = read_metadata(target)
     for entry in expected.list(""):
         if not entry.key.startswith((*EXCLUDED_PREFIXES, "audit-count")):
-            assert moved.get(entry.key).value == entry.value
+            # The reports below check the order, which the move writes into each evaluation.
+            assert re.sub(rb',"arrival_index":\d+', b"", moved.get(entry.key).value) == entry.value
     assert [RawApi(target.admin_kit).get_json(path) for path in paths] == reports
     new_member, _, rotated = connect_members(target)
     assert rotated.fetch_model() == model

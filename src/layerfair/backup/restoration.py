@@ -10,21 +10,24 @@ import json
 import logging
 import os
 import shutil
-from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from dataclasses import replace
+from itertools import filterfalse
 from typing import IO
 
 from xxhash import xxh3_64_digest
 
 from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.serialization import encode_json
 from layerfair._support.text import format_count
-from layerfair.backup.manifest import Backup, Manifest, get_object_name, open_backup
+from layerfair.backup.manifest import FORMAT_VERSION, Backup, Manifest, get_object_name, open_backup
 from layerfair.config import ServerConfig
 from layerfair.coordinator.bootstrap import wait_for_peers
 from layerfair.errors import ConfigurationError, RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.models import split_stored_key
+from layerfair.rounds.models import scope_key
+from layerfair.rounds.records import list_evaluations
 from layerfair.storage.catalog import OBJECT_PREFIX, encode_object_records, list_objects
 from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.network import ShardNetwork
@@ -153,37 +156,40 @@ def _is_final_entry(key: str) -> bool:
     return key == keys.PUBLISHED or key.startswith((keys.CREDENTIALS, keys.MODELS))
 
 
-def _iterate_batches(manifest: Manifest) -> Iterator[dict[str, bytes]]:
-    """Split the entries such that each version's evaluations keep the order of their revisions."""
-    entries_by_rank: dict[int, dict[str, str]] = defaultdict(dict)
-    revisions_by_version: dict[str, set[int]] = defaultdict(set)
-    for key, value, revision in sorted(manifest.entries, key=lambda entry: entry[2]):
-        if split_stored_key(key)[1].startswith(keys.EVALUATIONS):
-            (revisions := revisions_by_version[key.rpartition("/")[0]]).add(revision)
-            entries_by_rank[len(revisions)][key] = value
-        elif not _is_final_entry(key):
-            entries_by_rank[0][key] = value
-    for _, entries in sorted(entries_by_rank.items()):
-        batch: dict[str, bytes] = {}
-        batch_bytes = 0
-        for key, value in entries.items():
-            if len(batch) >= _BATCH_KEY_COUNT or batch_bytes >= _BATCH_BYTES:
-                yield batch
-                batch, batch_bytes = {}, 0
-            batch[key] = value.encode()
-            batch_bytes += len(key) + len(value)
-        yield batch
+def _list_loaded_values(manifest: Manifest) -> dict[str, bytes]:
+    """Store each evaluation's order of arrival, which its revision has given until now."""
+    values = {key: value.encode() for key, value, _ in manifest.entries}
+    for name, snapshot in manifest.build_model_snapshots().items():
+        for version in {int(entry.key.split("/")[1]) for entry in snapshot.list(keys.EVALUATIONS)}:
+            for index, evaluation in enumerate(list_evaluations(snapshot, version)):
+                key = keys.build_key(keys.EVALUATIONS, version, evaluation.member_id)
+                values[scope_key(name, key)] = encode_json(replace(evaluation, arrival_index=index))
+    return dict(sorted(values.items()))
+
+
+def _iterate_batches(values: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:
+    batch: dict[str, bytes] = {}
+    batch_bytes = 0
+    for key in filterfalse(_is_final_entry, values):
+        if len(batch) >= _BATCH_KEY_COUNT or batch_bytes >= _BATCH_BYTES:
+            yield batch
+            batch, batch_bytes = {}, 0
+        batch[key] = values[key]
+        batch_bytes += len(key) + len(values[key])
+    yield batch
 
 
 async def load_metadata(manifest: Manifest, metadata: MetadataStore) -> dict[str, bytes]:
     """Write most entries, and return the rest for `plan_opening`.
 
-    Each batch is written at most once, so that a delayed attempt cannot reorder evaluations.
+    Each batch is written at most once, so that a repeated load resumes.
     Its key holds the digest of all entries, so that two snapshots are never mixed.
     """
     entries = sorted((key, value) for key, value, _ in manifest.entries)
-    digest = hashlib.sha256(json.dumps(entries).encode()).hexdigest().encode()
-    for index, batch in enumerate(_iterate_batches(manifest)):
+    # Earlier formats had other batches.
+    digest = hashlib.sha256(json.dumps([FORMAT_VERSION, entries]).encode()).hexdigest().encode()
+    values = await asyncio.to_thread(_list_loaded_values, manifest)
+    for index, batch in enumerate(_iterate_batches(values)):
         batch_key = get_batch_key(index)
         revisions = {keys.PUBLISHED: 0, batch_key: 0}
         while not await metadata.commit(Transaction(revisions, batch | {batch_key: digest})):

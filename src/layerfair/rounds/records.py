@@ -182,7 +182,7 @@ class StoredEvaluation:
     balanced_sample_count: int | None = None
     """The size of a sample with equal classes that gives `balanced_accuracy` the same variance."""
     arrival_index: Annotated[int | None, Field(exclude_if=lambda index: index is None)] = None
-    """Its index among its version's evaluations, if an erasure has rewritten its key."""
+    """Its index among its version's evaluations, if an erasure, move or restore rewrote it."""
 
     @property
     def state(self) -> EvaluationState:
