@@ -30,8 +30,9 @@ def test_verification_finds_a_page_that_an_earlier_release_stored(cluster, tmp_p
     assert "is not the model that the servers published" in " ".join(error.split())
 
 
-def test_revocation_that_only_a_proxy_confirms_fails(cluster, tmp_path):
-    server, directives = cluster.servers[0], "location ~ /revoke { return 204; }"
+@pytest.mark.parametrize("response", ["204", "200 '{}'"])
+def test_revocation_that_only_a_proxy_confirms_fails(cluster, tmp_path, response):
+    server, directives = cluster.servers[0], f"location ~ /revoke {{ return {response}; }}"
     certificate_path = server.config.directory / "server.pem"
     with run_nginx(tmp_path, certificate_path, server.url, {"api": directives}) as url:
         copy_kit(cluster.admin_kit, kit := tmp_path / "kit", [f"{url}/api"])

@@ -188,13 +188,12 @@ class Transport:
         )
 
     def request_change(self, method: str, path: str, body: Any, query: Mapping[str, Any]) -> Any:
-        """Like `request_json`, but do not take a proxy's own status 204 for a server's."""
+        """Like `request_json`, but do not take a proxy's own response for a server's."""
 
         def read_confirmation(reply: Connection) -> Any:
-            document = reply.read_json()
-            if reply.response.status == 204 and SAVED_HEADER not in reply.response.headers:
-                raise create_proxy_failure(204, b"")
-            return document
+            if SAVED_HEADER not in reply.response.headers:
+                raise create_proxy_failure(reply.response.status, reply.read_body())
+            return reply.read_json()
 
         return self._send_request(read_confirmation, method, path, body, query, None)
 

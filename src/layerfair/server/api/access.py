@@ -191,7 +191,8 @@ async def close_unauthenticated(request: web.Request, response: web.StreamRespon
 
 async def confirm_admin_change(request: web.Request, response: web.StreamResponse) -> None:
     """Let the administrator's commands tell this response from a proxy's own."""
-    if response.status == 204 and remove_model_prefix(request.path).startswith("/v1/admin/"):
+    is_change = request.method not in ("GET", "HEAD") and response.status < 300
+    if is_change and remove_model_prefix(request.path).startswith("/v1/admin/"):
         response.headers[SAVED_HEADER] = "true"
 
 
