@@ -20,4 +20,5 @@ Each run had one server, 100 rounds, and a departure in round 40. Nothing was tu
   The format is unchanged.
 - **Cost:** The mean of such a column's quantiles is too high by up to a sixteenth of the value, which the selection of similar members sees.
 - **Remaining:** The tail of a continuous amount, a category on under 4 of 1,000 rows, and the exact value of a rare code from 100 up.
+  `test_reference_covers_the_highest_percent_of_an_amount` is expected to fail.
 - **Tests:** `test_rare_categories_are_drawn_but_no_rare_amount_is_exact`, `test_a_drawn_row_of_many_rare_flags_has_about_one`.
