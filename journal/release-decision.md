@@ -233,3 +233,8 @@ The other tasks were not run. Those with equally many validation rows at every m
 | `stops` | +0.1 ± 0.1 | +0.4 ± 0.3 | +0.1 ± 0.2 | +0.2 ± 0.2 |
 | `wages` | -0.1 ± 0.1 | -0.2 ± 0.2 | -0.2 ± 0.2 | -0.9 ± 0.9 |
 | `wages-3-positives` | +0.2 ± 0.2 | +1.1 ± 0.8 | +0.4 ± 0.6 | -0.9 ± 0.6 |
+| `diamonds` | +0.0 ± 0.1 | +0.0 ± 0.3 | +0.1 ± 0.1 | -0.3 ± 0.2 |
+| `rodents` | +0.1 ± 0.1 | +0.2 ± 0.1 | +0.0 ± 0.0 | -0.1 ± 0.1 |
+| `wages-overfit` | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 |
+| `demo-join-300` | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |
+| `digits-40-join-300` | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |
