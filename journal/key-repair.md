@@ -24,7 +24,13 @@ A server that starts over 10,000 entries behind is certain to get a snapshot, an
 
 The repair's transactions also write `cluster/repair`, from which each digest learns the hashes that the keys had as they were written.
 
-## Wrong guess
+Readers rely on the order of revisions, and on their equality within a transaction. So the repair then writes the restored keys and all later ones
+again, one original revision at a time, as a restore does. `cluster/repair-order` holds the original revisions meanwhile. Each server finishes
+that work before it accepts a database, so a crash cannot leave it half done.
+
+## Wrong guesses
+
+That a new revision for a restored key is harmless. It [made the servers delete a large value](bugs/key-repair-deletes-large-value.md).
 
 That a put can overwrite a damaged key. A put continues the key's creation revision and version, which each member derives from its history
 when it starts. After damage to a key's name, two of three members had other counters than the third, and their hashes differed for good.
@@ -32,7 +38,7 @@ The repair now deletes the keys first.
 
 ## Cost
 
-- A restored key has a new revision. If it is an evaluation, it then counts as the last to arrive.
+- One transaction for each later revision that still has a key, while the servers answer 503.
 - After a snapshot or a defragmentation, the earlier file's space is freed only once the new one is verified.
 
 ## Limits

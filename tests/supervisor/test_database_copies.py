@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 from contextlib import suppress
+from itertools import groupby
 from pathlib import Path
 
 import pytest
@@ -28,11 +29,12 @@ from support.metadata_cluster import (
 from layerfair.cluster.local import LocalServer, stop_servers
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.errors import UnavailableError
-from layerfair.metadata import Transaction
+from layerfair.metadata import Range, Transaction
 from layerfair.supervisor.etcd_process import get_database_path, list_snapshot_paths
-from layerfair.supervisor.key_repair import get_retained_database_path
+from layerfair.supervisor.key_repair import KeyChange, apply_changes, get_retained_database_path
 from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.scrub import RECHECK_SECONDS
+from layerfair.supervisor.stored_entries import scan_entries
 
 ORIGINAL_VALUE, MODIFIED_VALUE = b"original value", b"modified value"
 
@@ -337,6 +339,28 @@ async def test_lagging_intact_database_survives_a_malformed_leader(start_metadat
             snapshot = await retry_until(lambda: store.read("receipt"), timeout=15)
     check_promise(snapshot is not None, "the servers do not resume from the retained database")
     assert snapshot.get("receipt").value == ORIGINAL_VALUE
+
+
+async def test_repair_keeps_the_order_and_equality_of_revisions(start_metadata_cluster):
+    """A large value and its owner record have one revision, and evaluations are sorted by it."""
+    servers = (await start_metadata_cluster(3)).servers
+    groups = [["t/first"], ["t/owner", "t/pointer"], ["t/b"], ["t/lost"], ["t/a", "t/z"]]
+    async with connect_to_member(servers[0]) as member:
+        for keys in groups:
+            await member.commit(Transaction(puts={key: key.encode() for key in keys}))
+        entries = {entry.key: entry async for entry in scan_entries(member)}
+        changes = [KeyChange(key, entries[key], entries[key]) for key in (b"t/pointer", b"t/lost")]
+        assert await apply_changes(member, changes)  # Its server then crashes.
+    for server in servers:
+        server.kill()
+    await start_servers(servers)
+    await wait_for_reports(servers[:1], database_state="verified")
+    async with connect(servers[0]) as store:
+        snapshot = await retry_until(lambda: store.read(Range("t/", is_prefix=True)))
+    entries = sorted(snapshot.list("t/"), key=lambda entry: entry.revision)
+    assert [[e.key for e in group] for _, group in groupby(entries, lambda e: e.revision)] == groups
+    assert all(entry.value == entry.key.encode() for entry in entries)
+    assert list_discarded(servers) == []
 
 
 async def test_copy_confirms_no_read_of_its_running_source(start_metadata_cluster):

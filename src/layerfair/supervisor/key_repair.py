@@ -7,9 +7,12 @@ See journal/key-repair.md.
 """
 
 import asyncio
+import json
 import logging
 import os
-from base64 import b64encode
+import random
+from base64 import b64decode, b64encode
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -24,6 +27,10 @@ from layerfair.supervisor.content_digest import DIGEST_MODULUS, REPAIR_KEY, Cont
 from layerfair.supervisor.etcd_process import MAX_LOG_ENTRY_COUNT, get_database_path
 from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.stored_entries import StoredEntry, scan_entries
+
+_ORDER_KEY = b"cluster/repair-order"
+"""The original revisions of the restored keys. No database is verified while it exists."""
+_MAX_CONFLICT_DELAY_SECONDS = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -106,35 +113,63 @@ def _encode_bytes(data: bytes) -> str:
     return b64encode(data).decode()
 
 
-async def _replace_entries(
-    store: EtcdStore, revisions: Mapping[bytes, int], originals: Sequence[StoredEntry]
+async def _commit_entries(
+    store: EtcdStore,
+    revisions: Mapping[bytes, int],
+    puts: Mapping[bytes, bytes],
+    deletes: Iterable[bytes] = (),
 ) -> bool:
-    """If the keys have `revisions`, delete those that exist, and put `originals`."""
-    marker = REPAIR_KEY, b"%d" % _sum_hashes(originals)
+    """Return whether the keys had `revisions`. Unlike `commit`, this takes any bytes as stored."""
     comparisons = [
         {"key": _encode_bytes(key), "target": "MOD", "mod_revision": str(revision)}
         for key, revision in revisions.items()
     ]
-    operations = [
-        {"request_delete_range": {"key": _encode_bytes(key)}} for key in revisions if revisions[key]
-    ] + [
+    operations = [{"request_delete_range": {"key": _encode_bytes(key)}} for key in deletes] + [
         {"request_put": {"key": _encode_bytes(key), "value": _encode_bytes(value)}}
-        for key, value in [*(entry[:2] for entry in originals), marker]
+        for key, value in puts.items()
     ]
     body = {"compare": comparisons, "success": operations}
     return "succeeded" in await store.gateway.call("kv/txn", body, LARGE_READ_TIMEOUT_SECONDS)
 
 
-async def _apply_changes(store: EtcdStore, changes: Sequence[KeyChange]) -> bool:
+async def apply_changes(store: EtcdStore, changes: Sequence[KeyChange]) -> bool:
     """Delete first: a put takes counters from the entry before it, on which members can differ.
 
     The digests keep the original entries until the second step, so nothing is served in between.
     """
     revisions = {change.key: change.current.revision for change in changes if change.current}
     originals = [change.original for change in changes if change.original]
-    return await _replace_entries(store, revisions, []) and await _replace_entries(
-        store, {entry.key: 0 for entry in originals}, originals
-    )
+    order = {_encode_bytes(entry.key): entry.revision for entry in originals}
+    puts = {entry.key: entry.value for entry in originals}
+    # The digests count the events before `REPAIR_KEY` as replacing damaged entries.
+    markers = {_ORDER_KEY: json.dumps(order).encode(), REPAIR_KEY: b"%d" % _sum_hashes(originals)}
+    return await _commit_entries(
+        store, revisions, {REPAIR_KEY: b"0"}, revisions
+    ) and await _commit_entries(store, dict.fromkeys([*puts, _ORDER_KEY], 0), puts | markers)
+
+
+async def restore_key_order(store: EtcdStore) -> None:
+    """Finish a repair, if one is in progress. Any server may do that, also several at once.
+
+    Readers rely on the order of revisions, and on their equality within a transaction. So the
+    restored keys and all later ones are written again, one original revision at a time.
+    """
+    while marker := (await store.read(_ORDER_KEY.decode())).get(_ORDER_KEY.decode()):
+        order = {b64decode(key): revision for key, revision in json.loads(marker.value).items()}
+        first_revision = min(order.values(), default=marker.revision)
+        groups: dict[int, list[StoredEntry]] = defaultdict(list)
+        async for entry in scan_entries(store):
+            if entry.revision <= marker.revision and entry.key not in (_ORDER_KEY, REPAIR_KEY):
+                groups[order.get(entry.key, entry.revision)].append(entry)
+        guard = {_ORDER_KEY: marker.revision}
+        for revision in sorted(revision for revision in groups if revision >= first_revision):
+            revisions = guard | {entry.key: entry.revision for entry in groups[revision]}
+            puts = {entry.key: entry.value for entry in groups[revision]}
+            if not await _commit_entries(store, revisions, puts):
+                await asyncio.sleep(random.uniform(0, _MAX_CONFLICT_DELAY_SECONDS))
+                break
+        else:
+            await _commit_entries(store, guard, {}, guard)
 
 
 async def repair_keys(
@@ -148,12 +183,13 @@ async def repair_keys(
     entries = {entry.key: entry async for entry in scan_entries(store, revision)}
     for value in values:
         changes = await asyncio.to_thread(plan_repair, originals, entries, value)
-        if changes and await _apply_changes(store, changes):
+        if changes and await apply_changes(store, changes):
             logger.error(
                 "etcd has copied a damaged database between servers; restored %d of its keys "
                 "from this server's earlier database. Check the machines' disks and memory",
                 len(changes),
             )
+            await restore_key_order(store)
             return True
     return False
 

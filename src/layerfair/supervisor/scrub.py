@@ -20,7 +20,7 @@ from layerfair.supervisor.comparison_decision import Comparison, Outcome
 from layerfair.supervisor.content_digest import DigestTracker
 from layerfair.supervisor.etcd_cluster import commit_barrier
 from layerfair.supervisor.file_scrub import DatabaseCheck, find_damaged_file
-from layerfair.supervisor.key_repair import repair_keys, retain_database
+from layerfair.supervisor.key_repair import repair_keys, restore_key_order, retain_database
 from layerfair.supervisor.leadership import EtcdLeadership
 from layerfair.supervisor.peers import DatabaseState, Peers
 from layerfair.supervisor.provenance import Provenance
@@ -269,6 +269,8 @@ class Scrubber:
                 self.database_state == "verified",
                 self.digests.read_digest(),
             )
+            if result.outcome in (Outcome.AGREED, Outcome.PARTLY_AGREED):
+                await restore_key_order(self._store)
             # A snapshot may have arrived meanwhile, or a peer may have this file's damage.
             is_suspect = result.differing_names or check.is_malformed() is None
             if is_suspect and await check.check_file():
