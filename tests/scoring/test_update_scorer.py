@@ -296,6 +296,8 @@ def test_small_falls_do_not_add_up(cluster, tmp_path):
     assert reports[1].is_deployed
     assert report.previous.high > 0
     assert report.reason.endswith("clearly below that of the scorer of release 1")
+    release_model(cluster, create_model([*TRUE_WEIGHT[:3], 0.9]))
+    assert update_scorer(*arguments, refit=False).is_deployed  # It is still below release 1.
     path.unlink()
     assert update_scorer(*arguments, refit=False).is_deployed
     assert not list(tmp_path.glob("*.best"))

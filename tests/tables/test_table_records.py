@@ -207,3 +207,27 @@ def test_row_that_is_no_record_is_refused_without_a_numeric_column(tmp_path, lin
 def test_missing_value_of_the_only_column_is_a_record(tmp_path):
     (table := pd.DataFrame({"x": [1, None, 2]})).to_csv(path := tmp_path / "x.csv", index=False)
     pd.testing.assert_frame_equal(read_table(path, ["x"]), table)
+
+
+@pytest.mark.parametrize(
+    "last_row",
+    [
+        ["ACH", 48.59, 7, "web", ""],
+        ["PENDING", 999.5, "", "web", ""],
+        ["", "", "", "wire", ""],
+        ["", "", "", "web", "rent"],
+    ],
+)
+def test_unusual_last_record_is_no_summary(tmp_path, last_row):
+    rows = [[100 + i, i * 37 % 90 + 0.25, i % 7, "web", ["rent", ""][i % 2]] for i in range(200)]
+    path = write_rows(tmp_path, [HEADER, *rows, last_row], ",")
+    assert len(read_table(path, ["amount", "count"], ["merchant"])) == 201
+
+
+def test_row_of_means_is_refused(tmp_path):
+    rows = [[100 + i, i * 37 % 90 + 0.25, i % 7, "web", "rent"] for i in range(200)]
+    means = np.mean([row[1:3] for row in rows], axis=0).round(2).tolist()
+    with pytest.raises(ConfigurationError, match=r"row 202 .* looks like a summary"):
+        read_table(
+            write_rows(tmp_path, [HEADER, *rows, ["Mean", *means, "", "-"]], ","), ["amount"]
+        )

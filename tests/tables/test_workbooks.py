@@ -134,3 +134,17 @@ def test_missing_label_is_refused_with_its_row(save_workbook):
     (workbook := create_workbook()).active["D5"] = None
     with pytest.raises(ConfigurationError, match=r"xlsx: column 'fraud' .* first in row 5"):
         PREPROCESSING.transform_with_labels(save_workbook(workbook), "fraud")
+
+
+def test_formatted_code_matches_a_vocabulary_of_displayed_or_stored_values(save_workbook):
+    workbook = create_workbook([["code"], [5411], [5812]])
+    workbook.active["A2"].number_format = workbook.active["A3"].number_format = r"00\-00"
+    vocabularies = {"code": ["5411", "58-12", "5812"]}
+    preprocessing = Preprocessing(standardizations={}, vocabularies=vocabularies)
+    assert preprocessing.transform(save_workbook(workbook)).tolist() == [[1, 0, 0], [0, 1, 0]]
+
+
+def test_sheet_of_equal_width_with_its_own_header_is_ignored(save_workbook):
+    accounts = [["account", "limit", "owner", "zip"], [1001, 500, "Ann", 46992]]
+    path = save_workbook(create_workbook([HEADER, *RECORDS], accounts))
+    assert len(PREPROCESSING.transform(path)) == len(RECORDS)

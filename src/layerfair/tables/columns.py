@@ -1,7 +1,7 @@
 """Read all requested columns of a table in one pass, so that they have the same rows."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any
 
@@ -21,6 +21,7 @@ from layerfair.tables.cells import (
 from layerfair.tables.records import iterate_records
 from layerfair.tables.sheets import (
     MAX_HEADER_ROW_NUMBER,
+    NumberCell,
     Sheet,
     UnsavedFormula,
     create_number_cell,
@@ -50,6 +51,8 @@ class Columns:
     numbers: dict[str, NDArray[np.float64]]
     categories: dict[str, list[str]]
     texts: dict[str, list[str]]
+    unformatted_codes: dict[str, str] = field(default_factory=dict)
+    """By category that a workbook's number format gave: the integer that the cell stores."""
 
 
 def _finish_numbers(
@@ -124,7 +127,7 @@ def read_sheet_columns(sheet: Sheet, request: ColumnRequest) -> Columns:
     categories: dict[str, list[str]] = {name: [] for name in request.categorical}
     texts: dict[str, list[str]] = {name: [] for name in request.verbatim}
     records, is_localized = iterate_records(sheet), sheet.delimiter != ","
-    row_blocks, layout = [np.empty(0, np.int64)], RowLayout()
+    row_blocks, layout, codes = [np.empty(0, np.int64)], RowLayout(), dict[str, str]()
     while block := list(islice(records, _BLOCK_ROW_COUNT)):
         numbers, rows = zip(*block, strict=True)
         grid = np.array(rows, object)
@@ -136,7 +139,10 @@ def read_sheet_columns(sheet: Sheet, request: ColumnRequest) -> Columns:
         for column in columns:
             column.add_cells(numbers, cells[column.name])
         for name in categories:
-            categories[name] += parse_categories(cells[name])
+            categories[name] += (parsed := parse_categories(cells[name]))
+            for category, cell in zip(parsed, cells[name], strict=True):
+                if isinstance(cell, NumberCell) and cell.value.is_integer():
+                    codes[category] = str(int(cell.value))
         for name in texts:
             texts[name] += map(str, cells[name])
         row_blocks.append(np.array(numbers))
@@ -151,4 +157,4 @@ def read_sheet_columns(sheet: Sheet, request: ColumnRequest) -> Columns:
             f"row {row_numbers[index]} ({content!r:.200}) looks like a summary of other rows; "
             "delete it and any others, or move it if it is a record"
         )
-    return Columns(row_numbers, values, categories, texts)
+    return Columns(row_numbers, values, categories, texts, codes)

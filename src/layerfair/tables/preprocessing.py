@@ -157,6 +157,9 @@ class Preprocessing(Document):
             offset += 1
         for name, vocabulary in self.vocabularies.items():
             index_by_category = _match_categories(set(columns.categories[name]), vocabulary)
+            for category, code in columns.unformatted_codes.items():
+                if code in index_by_category:
+                    index_by_category.setdefault(category, index_by_category[code])
             indexes = np.array(
                 [index_by_category.get(c, -1) for c in columns.categories[name]], int
             )

@@ -81,7 +81,8 @@ class RecordProfile:
         is_new_class = text_class not in self.text_classes[index]
         if count_filled_cells(row) == 1 and self.filled_count > 2:
             is_code = has_digit and not (has_letter and has_space) and not is_new_class
-            return not (is_code or cell in self.columns[index])
+            is_category = index > 0 and not (has_space or is_new_class)
+            return not (is_code or is_category or cell in self.columns[index])
         is_known = self.row_count >= _MIN_PROFILE_ROW_COUNT or index in self.numeric_indexes
         return is_known and has_letter and is_new_class
 

@@ -5,7 +5,7 @@ first subtotal that of the preceding rows, and the last group's heading that of 
 """
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +16,7 @@ from layerfair.tables.sheets import Row
 _SUMMARY_LABEL = re.compile(r"\s*((grand |sub)?totals?|sum):?\s*", re.IGNORECASE)
 # A spreadsheet adds unrounded values, and exports rounded ones.
 _RELATIVE_TOLERANCE = 1e-4
+_MEAN_TOLERANCE = 1e-3  # In standard deviations.
 # A record can equal a sum of few terms, or a small multiple of the column's resolution, by chance.
 _MIN_TERM_COUNT, _MIN_LONG_TERM_COUNT, _MIN_RESOLUTION_MULTIPLE = 3, 10, 1000
 _MAX_FRACTION_RESOLUTION = 0.01  # Few values lie further apart than their last digit.
@@ -75,7 +76,7 @@ class RowLayout:
         return has_code, is_labeled
 
 
-def find_summary_row(columns: Iterable[NDArray[np.float64]], layout: RowLayout) -> int | None:
+def find_summary_row(columns: Collection[NDArray[np.float64]], layout: RowLayout) -> int | None:
     """Return the index of a summary, given the values of the numeric columns.
 
     As a rule, half of its numbers are sums, and the row differs from records in another respect.
@@ -93,7 +94,8 @@ def find_summary_row(columns: Iterable[NDArray[np.float64]], layout: RowLayout) 
     is_outer = is_footer | (indexes == 0)
     tested_counts, match_counts, dominant_counts = np.zeros((3, 3, row_count), np.int16)
     is_improbable = np.zeros((3, row_count), bool)
-    is_summary, is_largest = np.zeros((2, row_count), bool)
+    is_summary, is_largest, is_mean = np.zeros((3, row_count), bool)
+    has_number = np.full(row_count, not columns)
     for column in columns:
         magnitudes = np.abs(values := np.nan_to_num(column))
         is_fractional = values % 1 != 0
@@ -121,15 +123,20 @@ def find_summary_row(columns: Iterable[NDArray[np.float64]], layout: RowLayout) 
             )
             is_summary |= is_match & is_dominant & is_precise & is_long & is_end
             dominant_counts[kind] += is_match & is_dominant & (term_counts >= _MIN_TERM_COUNT)
+        has_number |= (is_present := ~np.isnan(column))
+        spread = values[is_present].std() if is_present.any() else 0
+        means = sums / max(1, is_present.sum() - 1)
+        is_mean |= is_fractional & is_long & (np.abs(values - means) < _MEAN_TOLERANCE * spread)
         is_largest |= is_dominant & (term_counts >= 2)
     is_improbable |= (dominant_counts >= 2) & (is_outer | has_empty_cell)
     is_summary |= (is_improbable & (2 * match_counts >= tested_counts)).any(axis=0)
     if has_code.sum() >= _MIN_LONG_TERM_COUNT:  # Such a label is no code.
         is_summary[list(layout.labels)] |= ~is_empty[list(layout.labels), 0]
     # A footer can also hold means, counts, or the sums of other rows than the file has.
-    is_summary |= (
-        is_footer & is_labeled & (is_largest | (gap_counts > 0) | has_code.any() & has_empty_cell)
-    )
-    if row_count > _MIN_ROW_COUNT_ABOVE_FOOTER:
-        is_summary[-1] |= not has_code[-1] and gap_counts[-1] >= max(2, column_count / 3)
+    is_sparse = (3 * gap_counts >= column_count) | (2 * is_empty.sum(axis=1) > column_count)
+    is_summary |= is_footer & ((is_marked & is_mean) | (is_labeled & is_sparse & has_number))
+    is_total = np.isin(indexes, list(layout.labels))
+    is_summary |= is_footer & is_total & (is_largest | (gap_counts > 0))
+    if row_count > _MIN_ROW_COUNT_ABOVE_FOOTER and is_empty[-1, 0] and has_number[-1]:
+        is_summary[-1] |= gap_counts[-1] >= max(2, column_count / 3)
     return int(np.argmax(is_summary)) if is_summary.any() else None

@@ -119,6 +119,10 @@ def _is_similar_sheet(rows: list[Row], table: list[Row]) -> bool:
         min_share = 1 / 2 if count_filled_cells(row) >= len(header) else 3 / 4
         if count_matches(row, header) >= min_share * len(header):
             return True
+    widest_row = max(rows, key=count_filled_cells, default=[])
+    has_own_header = all(any(map(str.isalpha, cell)) for cell in widest_row if cell)
+    if has_own_header and not count_matches(widest_row, header):
+        return False
     widths = [len(normalize_row(row)) for row in table]
     width = max((len(normalize_row(row)) for row in rows), default=0)
     is_as_wide = width in widths

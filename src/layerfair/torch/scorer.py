@@ -133,7 +133,8 @@ def update_scorer(
             baseline_logits = _read_baseline(baseline, validation, metric)
             baseline_comparison = compare_with("baseline", baseline_logits)
         decision = _decide_deployment(previous, previous_comparison, metric)
-        if decision[0] and best_comparison and best_comparison.is_worse:
+        is_fall = previous_comparison is not None and previous_comparison.gain < 0
+        if decision[0] and is_fall and best_comparison and best_comparison.is_worse:
             decision = _decide_deployment(best, best_comparison, metric)
         report = ScorerReport(
             release.number,
