@@ -99,4 +99,5 @@
 - **Kept:** The status no longer presents such members as protected. A member counts as diverged if the latest version's outputs have a correlation under 0.75 with its targets.
   In 17 runs, the group's mean over ten rounds fell below that in 8 of the 10 that lost over 5 points, and in none of the other 7. Ten of those runs chose the threshold.
   The divergence itself has the outputs' unit, and was 0.15 in runs that lost 1.8 and 9.5.
+  **A wrong guess:** that this means forgetting. A reviewer's members left after an early release, and counted as diverged while their accuracy rose from 66% to 96%. The text now says only what was measured.
 - **Tests:** `test_status_counts_represented_members_whose_targets_the_model_has_left`. `test_release_falls_by_at_most_four_points_in_every_run` is expected to fail.

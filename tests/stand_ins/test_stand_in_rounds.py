@@ -262,4 +262,6 @@ def test_status_counts_represented_members_whose_targets_the_model_has_left(tmp_
         with run_worker_thread(cluster.admin_kit, create_model()):
             report = run_represented_round(federation)
         assert report["stand_in_coverage"]["diverged_member_count"] == 1
-        assert "Training is forgetting 1 of them" in run_command(cluster.admin_kit, "status")
+        output = run_command(cluster.admin_kit, "status")
+        assert "For 1 of them, the latest version's outputs have left the targets" in output
+        assert "harm or further learning" in output

@@ -35,7 +35,7 @@ class StandInCoverage(TypedDict):
 
     `missing_counts` counts the others by reason. `step_share` is the stand-in's largest share of a
     layer's step, and is part of that layer's `history_share`. `diverged_member_count` counts the
-    represented members that training is forgetting nevertheless, and is omitted if it is 0.
+    represented members whose outputs have left their targets, and is omitted if it is 0.
     """
 
     overdue_member_count: int
@@ -51,8 +51,8 @@ def describe_coverage(coverage: StandInCoverage) -> str:
     lines = [f"A stand-in represented {coverage['represented_member_count']} of {members}."]
     if count := coverage.get("diverged_member_count"):
         lines.append(
-            f"  Training is forgetting {count} of them nevertheless: the latest version's outputs "
-            "no longer follow their targets."
+            f"  For {count} of them, the latest version's outputs have left the targets. Only "
+            "their own evaluations can show whether that is harm or further learning."
         )
     lines += [
         f"  {count} not protected by one: {MISSING_REASON_DESCRIPTIONS.get(reason, reason)}."

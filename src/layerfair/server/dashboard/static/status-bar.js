@@ -45,8 +45,8 @@ function renderDeploymentNotice({ move, lost_rounds: lostRounds, stand_in_covera
       `Reports of rounds ${lostRounds.map(formatRange).join(", ")} are lost: disks were damaged.`,
     ...describeMissingStandIns(coverage),
     coverage?.diverged_member_count > 0 &&
-      `Training is forgetting ${formatCount(coverage.diverged_member_count, "overdue member")} ` +
-        "despite a stand-in.",
+      `The outputs for ${formatCount(coverage.diverged_member_count, "overdue member")} have ` +
+        "changed despite a stand-in, which can be harm or further learning.",
   ].filter(Boolean);
   getElement("deployment-notice").hidden = paragraphs.length === 0;
   updateChildren(
