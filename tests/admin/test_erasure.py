@@ -9,6 +9,7 @@ import pytest
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
+from support.known_issues import check_promise, mark_known_issue
 from support.models import ModelApi, add_model
 from support.moves import finish_move, prepare_move
 from support.raw_api import RawApi, assert_no_unexpected_errors, encode_delta
@@ -279,3 +280,18 @@ def test_paused_model_does_not_delay_the_erasure_of_an_absentee(cluster, tmp_pat
     run_command(cluster.admin_kit, "cluster", "resume")
     member.wait_for_report(member.complete_round().version)
     assert list_naming_parts(cluster.admin_kit, tmp_path / "resumed") == []
+
+
+@mark_known_issue("only a round can drop a member from a model's checkpoint")
+def test_paused_model_does_not_delay_the_erasure_of_a_participant(cluster):
+    leaver = RawApi(add_member(cluster))
+    leaver.wait_for_report(leaver.complete_round().version)
+    run_command(cluster.admin_kit, "cluster", "pause")
+    run_command(cluster.admin_kit, "member", "erase", NAME, "--yes")
+
+    def find_assessed_erasure():
+        erasure = get_erasure(cluster.admin_kit)
+        return (erasure["pending_reasons"] or erasure["finished_at"]) and erasure
+
+    reasons = wait_until(find_assessed_erasure)["pending_reasons"]
+    check_promise(not reasons, f"the erasure waits: {reasons}")
