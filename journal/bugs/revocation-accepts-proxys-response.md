@@ -5,5 +5,6 @@
 - **Cause:** Only members' changes checked the header `Layerfair-Saved`.
 - **Fix:** Every administrative change's response has that header, and `AdminSession.apply` requires it. A first fix
   checked only status 204, and a second tester showed that a proxy's 200 with JSON still passed.
-- **Cost:** These commands need upgraded servers.
+- **Regression:** Against servers of 0.5.0, `member rotate` then failed after it had been applied. Without the header, the command now reads
+  the settings, and accepts the response if that one lacks the header too.
 - **Test:** `test_revocation_that_only_a_proxy_confirms_fails`.

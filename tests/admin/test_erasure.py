@@ -265,10 +265,14 @@ def test_only_the_frames_of_archived_releases_that_name_the_member_are_rewritten
     assert rewrite_segment(keys.RELEASE_ARCHIVE, rewritten, {NAME: "x"}) is None
 
 
-def test_paused_model_does_not_delay_the_erasure_of_an_absentee(cluster, tmp_path):
+@pytest.mark.parametrize("is_committed", [True, False])
+def test_paused_model_does_not_delay_the_erasure_of_an_absentee(cluster, tmp_path, is_committed):
     add_member(cluster)
     member = RawApi(cluster.member_kits["member-001"])
     member.wait_for_report(member.complete_round().version)
+    if not is_committed:
+        member.put_update("last", member.fetch_model())
+        member.fetch_model(1)
     before = fetch_json(cluster.admin_kit, "/v1/reports/1")
     run_command(cluster.admin_kit, "member", "erase", NAME, "--yes")
     wait_until(lambda: get_erasure(cluster.admin_kit)["pending_reasons"])

@@ -1,5 +1,7 @@
 """A model whose rounds fail on every server, beside one that trains."""
 
+from unittest.mock import Mock
+
 from prometheus_client.parser import text_string_to_metric_families
 from support.cluster import start_cluster, wait_until
 from support.injection import Injector, wait_until_healthy
@@ -8,6 +10,8 @@ from support.raw_api import RawApi
 
 from layerfair.archive.index import get_index_directory
 from layerfair.coordinator.attempts import ResignationSchedule
+from layerfair.rpc.reports import ModelProgress, ServerHealth
+from layerfair.server import model_group
 from layerfair.storage.scratch import Scratch
 
 
@@ -91,6 +95,24 @@ def test_coordinator_resigns_if_it_cannot_load_a_model(tmp_path):
         assert member.put_update("delayed", member.fetch_model()).status == 200
         wait_until(lambda: member.fetch_model().version == 1)
         assert get_coordinator(cluster) is not faulty
+
+
+def test_later_attempts_of_a_busy_model_do_not_withdraw_a_resignation(monkeypatch):
+    def create_model(context, pool, failures):
+        return Mock(
+            is_in_first_attempt=True,
+            **{"list_failed_links.return_value": (), "stages.list_ids.return_value": ()},
+            **{"measure_progress.return_value": ModelProgress()},
+        )
+
+    monkeypatch.setattr(model_group, "ModelTasks", create_model)
+    group = model_group.ModelGroup(Mock(**{"node.config.server_index": 0}), None, None)
+    links = [group.complete_report(ServerHealth()).failed_links]
+    monkeypatch.setattr(group, "_lacks_model", lambda: True)
+    for is_running in (True, False, True):
+        group.default.is_in_first_attempt = is_running
+        links.append(group.complete_report(ServerHealth()).failed_links)
+    assert links == [(), (), ((0, 0),), ((0, 0),)]
 
 
 def test_resignations_become_rare_until_the_model_publishes():

@@ -4,7 +4,6 @@ import json
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 from layerfair._support.files import replace_file
@@ -14,11 +13,12 @@ from layerfair.admin.kit_record import (
     is_writable,
     list_linked_kits,
     lock_records,
+    read_record,
 )
 from layerfair.admin.loaded_backups import delete_loaded_backups
 from layerfair.admin.session import AdminSession
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.kit import hash_credential
+from layerfair.protocol.kit import Kit, hash_credential
 
 ACCESS_LIST_FILE_NAME = "roster.json"
 CREDENTIALS_PATH = "/v1/admin/credentials"
@@ -32,11 +32,23 @@ def _get_order(access_list: dict[str, Any]) -> tuple[int, int]:
     return access_list["published_version"], access_list["audit_entry_count"]
 
 
-def _write_unless_older(directory: Path, access_list: dict[str, Any]) -> None:
-    path = directory / ACCESS_LIST_FILE_NAME
-    with lock_records(directory):
+def is_outdated(kit: Kit, saved_order: tuple[int, int], order: tuple[int, int]) -> bool:
+    """Return whether a saved list with named models precedes another, despite its version.
+
+    0.5.0 could save a named model's version and members. Since the latest restore, the counts of
+    audit entries order the lists.
+    """
+    return saved_order[1] < order[1] and order[0] >= read_record(kit).highest_version
+
+
+def _write_unless_older(kit: Kit, access_list: dict[str, Any]) -> None:
+    path, order = kit.directory / ACCESS_LIST_FILE_NAME, _get_order(access_list)
+    with lock_records(kit.directory):
         with suppress(FileNotFoundError, ValueError, KeyError, TypeError):
-            if _get_order(json.loads(path.read_bytes())) > _get_order(access_list):
+            saved_order = _get_order(saved := json.loads(path.read_bytes()))
+            if saved_order > order and not (
+                saved.get("models") and is_outdated(kit, saved_order, order)
+            ):
                 return
         replace_file(path, json.dumps(access_list).encode(), inherits_owner=True)
 
@@ -49,7 +61,7 @@ def save_access_list(session: AdminSession) -> dict[str, Any]:
     access_list = {"format_version": 1} | members | credentials
     for kit in list_linked_kits(session.transport.kit, includes_predecessors=False):
         if is_writable(kit):
-            _write_unless_older(kit.directory, access_list)
+            _write_unless_older(kit, access_list)
     revoked = (member for member in members["members"] if member["revoked_at"] is not None)
     record_revocations(session, *(member["credential_hash"] for member in revoked))
     delete_loaded_backups(session.transport.kit, members["published_version"])

@@ -10,11 +10,12 @@ from typing import Any
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.errors import InvalidModelError
-from layerfair.protocol.models import OPTIONS_SIZE_HEADER
+from layerfair.protocol.models import OPTIONS_HEADER, OPTIONS_SIZE_HEADER
 from layerfair.tensors.model_file import map_checkpoint, write_model
 from layerfair.tensors.schema_file import get_schema_path
 
 _BLOCK_BYTES = 1 << 20
+_MAX_HEADER_BYTES = 4096
 # The server validates and stores the whole model before it responds.
 _STALL_TIMEOUT_SECONDS = 120.0
 
@@ -47,10 +48,13 @@ def _prepare_file(path: Path | None, temporary_path: Path) -> Path:
 
 
 def _send_file(target: str, path: Path, options: Mapping[str, object], call: Call) -> Any:
-    encoded_options = json.dumps(options).encode()
+    text = json.dumps(options)
+    # Proxies limit a header to about 8 KB, and servers before 0.6.0 accept only the header.
+    encoded_options = text.encode() if len(text) > _MAX_HEADER_BYTES else b""
 
     def iterate_blocks() -> Iterator[bytes]:
-        yield encoded_options
+        if encoded_options:
+            yield encoded_options
         with path.open("rb") as file:
             while block := file.read(_BLOCK_BYTES):
                 yield block
@@ -58,7 +62,7 @@ def _send_file(target: str, path: Path, options: Mapping[str, object], call: Cal
 
     headers = {
         "Content-Length": str(len(encoded_options) + path.stat().st_size),
-        OPTIONS_SIZE_HEADER: str(len(encoded_options)),
+        **({OPTIONS_SIZE_HEADER: str(len(text))} if encoded_options else {OPTIONS_HEADER: text}),
     }
     with call.open_response(
         "PUT", target, headers, iterate_blocks(), _STALL_TIMEOUT_SECONDS

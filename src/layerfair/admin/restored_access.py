@@ -8,7 +8,7 @@ from collections.abc import Collection, Mapping, Set
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import decode_json
-from layerfair.admin.access import ACCESS_LIST_FILE_NAME
+from layerfair.admin.access import ACCESS_LIST_FILE_NAME, is_outdated
 from layerfair.admin.kit_record import read_record
 from layerfair.backup.access_list import AccessList, ModelAccess
 from layerfair.backup.seal_order import SealResult
@@ -83,7 +83,15 @@ def choose_access(
     """
     record = read_record(kit)
     sealed_lists = [result.access_list for result in seal_results if result.access_list]
-    lists = [*sealed_lists, backup_list, read_saved_list(kit)]
+    saved = read_saved_list(kit)
+    for other in (*sealed_lists, backup_list):
+        if (
+            saved.models
+            and saved.order > other.order
+            and is_outdated(kit, saved.order, other.order)
+        ):
+            saved = replace(saved, published_version=other.published_version)
+    lists = [*sealed_lists, backup_list, saved]
     latest = max(lists, key=lambda access_list: access_list.order)
     # Several deployments that served until now have diverged, and a recorded restore may have run.
     final_lists = {r.deployment_id: r.access_list for r in seal_results if r.is_final}

@@ -15,6 +15,7 @@ from layerfair.client.connection import Connection
 from layerfair.client.errors import (
     ApiError,
     AuthenticationError,
+    ProxyError,
     RequestTimeoutError,
     RetryableError,
     create_proxy_failure,
@@ -190,12 +191,27 @@ class Transport:
     def request_change(self, method: str, path: str, body: Any, query: Mapping[str, Any]) -> Any:
         """Like `request_json`, but do not take a proxy's own response for a server's."""
 
-        def read_confirmation(reply: Connection) -> Any:
-            if SAVED_HEADER not in reply.response.headers:
-                raise create_proxy_failure(reply.response.status, reply.read_body())
-            return reply.read_json()
+        def read_confirmation(reply: Connection) -> tuple[bool, int, Any]:
+            return SAVED_HEADER in reply.response.headers, reply.response.status, reply.read_json()
 
-        return self._send_request(read_confirmation, method, path, body, query, None)
+        def is_header_sent(reply: Connection) -> bool:
+            reply.read_json("settings")
+            return SAVED_HEADER in reply.response.headers
+
+        is_saved, status, document = self._send_request(
+            read_confirmation, method, path, body, query, None
+        )
+        # Servers before 0.6.0 never send the header. The change may have replaced this credential.
+        with suppress(AuthenticationError):
+            if not is_saved and self._send_request(
+                is_header_sent, "GET", "/v1/admin/settings", None, None, None
+            ):
+                raise ProxyError(
+                    f"a proxy responded to {method} {path} in place of layerfair with HTTP "
+                    f"{status}; `layerfair audit` shows whether the change was applied",
+                    status,
+                )
+        return document
 
     def put_evaluation(self, path: str, body: Any, timeout: float | None = None) -> None:
         content = json.dumps(body).encode()

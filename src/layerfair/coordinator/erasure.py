@@ -47,10 +47,10 @@ _RECHECK_SECONDS = 1800.0
 
 
 def _is_at_rest(snapshot: Snapshot) -> bool:
-    """Return whether the model is paused, and every closed round is committed."""
+    """Return whether the model is paused, and every closed round is published."""
     open_number = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number
-    is_committed = get_record(snapshot, keys.COMMITTED, int) == open_number - 1
-    return is_committed and get_settings(snapshot).paused
+    version = get_record(snapshot, keys.PUBLISHED, Published).version
+    return version == open_number - 1 and get_settings(snapshot).paused
 
 
 @dataclass
@@ -112,7 +112,7 @@ class Eraser:
 
     async def _rewrite_paused_rounds(self, name: str, erasures: Mapping[str, Erasure]) -> None:
         """Rewrite the rounds that only list a member as absent. A paused model archives none."""
-        state_keys = (keys.COMMITTED, keys.OPEN_ROUND, *keys.SETTINGS_KEYS)
+        state_keys = (keys.PUBLISHED, keys.OPEN_ROUND, *keys.SETTINGS_KEYS)
         if not _is_at_rest(await self._read_model(name, *state_keys)):
             return
         ranges = map(keys.build_range, records.ROUND_RECORD_TYPES)

@@ -9,6 +9,7 @@ DEFAULT_MODEL = "default"
 MODELS_PATH = "/v1/models"
 COMPARISON_PATH = "/v1/comparison"
 MODEL_NAME_PATTERN = r"[a-z][a-z0-9-]{0,31}"
+OPTIONS_HEADER = "Layerfair-Model-Options"
 OPTIONS_SIZE_HEADER = "Layerfair-Model-Options-Size"
 _MODEL_PREFIX = re.compile(rf"^{MODELS_PATH}/[^/]+/")
 

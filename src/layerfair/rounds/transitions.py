@@ -176,7 +176,8 @@ def list_version_records(published: Published) -> dict[str, bytes]:
 def list_commit_ranges(state: RoundState) -> list[Range]:
     versions = [build_range(keys.VERSIONS)] if state.has_pending_request else []
     member_ranges = map(build_range, (keys.MEMBERS, keys.REFUSALS))
-    return [*list_score_ranges(state.published.version), *member_ranges, *versions]
+    score_ranges = list_score_ranges(state.published.version)
+    return [*score_ranges, *member_ranges, *versions, Range(keys.AUDIT_COUNT)]
 
 
 def _find_last_evaluated_versions(
@@ -263,4 +264,5 @@ def commit_round(
         # An evaluation since `details` may have allowed a release of this version, or a rollback.
         transaction = transaction.merge(Transaction(get_revisions(state_snapshot, *STATE_KEYS)))
     puts = {keys.COMMITTED: encode_json(version), round_key: encode_json(record)}
-    return transaction.merge(Transaction(puts=puts))
+    # An erasure deletes a member, and rewrites the rounds of a paused model.
+    return transaction.merge(Transaction(get_revisions(details, round_key, keys.AUDIT_COUNT), puts))

@@ -40,7 +40,7 @@ from layerfair.server.api import (
 from layerfair.server.api.access import (
     LIMITER,
     close_unauthenticated,
-    confirm_admin_change,
+    confirm_admin_response,
     control_access,
 )
 from layerfair.server.api.congestion import (
@@ -133,7 +133,7 @@ def create_api_application(
     application[COUNTERS] = RequestCounters(memory.counters, worker_index)
     application[LIMITER] = MemberLimiter(node.config.limits, memory.buckets, node.scratch.root)
     application.on_response_prepare.extend(
-        [close_unauthenticated, confirm_admin_change, admin_moves.add_server_urls]
+        [close_unauthenticated, confirm_admin_response, admin_moves.add_server_urls]
     )
     application[updates.INGEST_SLOTS] = PrioritySemaphore(min(_MAX_SLOT_COUNT, batch_ratio))
     application[downloads.SEND_LOCK] = asyncio.Lock()

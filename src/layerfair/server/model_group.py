@@ -79,6 +79,7 @@ class ModelGroup:
         self.default = ModelTasks(context, pool, task_failures)
         self._named: dict[str, _NamedModel] = {}
         self._term_revision = 0
+        self._awaited_models: set[ModelTasks] = set()
         self._has_load_failed = False
         self._load_failure = ConditionTimer()
 
@@ -119,8 +120,10 @@ class ModelGroup:
         should_resign = self._lacks_model() or (
             len(models) > 1 and any(model.should_resign() for model in models)
         )
-        # A resignation must abort no attempt that is likely to succeed.
-        if should_resign and not any(model.is_in_first_attempt for model in models):
+        # A resignation waits for the attempts that preceded its cause, and are likely to succeed.
+        running = {model for model in models if model.is_in_first_attempt}
+        self._awaited_models = running & self._awaited_models if should_resign else running
+        if should_resign and not self._awaited_models:
             failed_links = tuple(sorted({*failed_links, (own_index, own_index)}))
         return replace(
             report,

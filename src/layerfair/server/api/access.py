@@ -189,10 +189,9 @@ async def close_unauthenticated(request: web.Request, response: web.StreamRespon
         response.headers["Connection"] = "close"
 
 
-async def confirm_admin_change(request: web.Request, response: web.StreamResponse) -> None:
+async def confirm_admin_response(request: web.Request, response: web.StreamResponse) -> None:
     """Let the administrator's commands tell this response from a proxy's own."""
-    is_change = request.method not in ("GET", "HEAD") and response.status < 300
-    if is_change and remove_model_prefix(request.path).startswith("/v1/admin/"):
+    if response.status < 300 and remove_model_prefix(request.path).startswith("/v1/admin/"):
         response.headers[SAVED_HEADER] = "true"
 
 

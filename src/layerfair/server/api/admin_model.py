@@ -23,7 +23,7 @@ from layerfair.admin_actions.model_replacement import (
 from layerfair.backup.manifest import compute_file_digest
 from layerfair.compute.disk_reserve import estimate_reserved_bytes, get_reserved_bytes
 from layerfair.errors import RequestError
-from layerfair.protocol.models import OPTIONS_SIZE_HEADER, check_model_name
+from layerfair.protocol.models import OPTIONS_HEADER, OPTIONS_SIZE_HEADER, check_model_name
 from layerfair.rounds import keys
 from layerfair.rounds.last_known import LastKnownByVersion
 from layerfair.rounds.records import Published, get_record
@@ -38,7 +38,6 @@ from layerfair.storage.catalog import declare_intent
 from layerfair.storage.layout import StoredModel, create_reference
 from layerfair.storage.writer import create_memory_source, write_object
 
-OPTIONS_HEADER = "Layerfair-Model-Options"
 routes = web.RouteTableDef()
 
 

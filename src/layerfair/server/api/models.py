@@ -15,7 +15,7 @@ from layerfair.config import parse_settings
 from layerfair.coordinator.backup_holds import hold_objects
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Snapshot
-from layerfair.protocol.models import DEFAULT_MODEL, MODELS_PATH, check_model_name
+from layerfair.protocol.models import DEFAULT_MODEL, MODELS_PATH, OPTIONS_HEADER, check_model_name
 from layerfair.rounds import keys
 from layerfair.rounds.aborts import has_uncommitted_updates
 from layerfair.rounds.models import ModelRecord, list_model_records, read_all_models, select_model
@@ -24,7 +24,6 @@ from layerfair.server.api import model_documents as documents
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.admin import parse_origin
 from layerfair.server.api.admin_model import (
-    OPTIONS_HEADER,
     get_file_size,
     read_options,
     receive_model_file,
