@@ -14,5 +14,5 @@ def test_member_without_a_stand_in_is_called_unprotected(reason):
     )
     _, line = describe_coverage(coverage).splitlines()
     assert line.startswith("  4 not protected by one: ")
-    assert reason not in line
+    assert not line.endswith(f": {reason}.")  # It has a description.
     assert "none is needed" not in line

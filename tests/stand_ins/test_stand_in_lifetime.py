@@ -1,5 +1,7 @@
 """Which targets and references outlast a rollback, another release and a model replacement."""
 
+from dataclasses import replace
+
 import pytest
 from support.backups import restore_cluster
 from support.cluster import wait_until
@@ -8,6 +10,8 @@ from support.raw_api import RawApi, assert_no_unexpected_errors
 from support.stand_ins import (
     ABSENT_IDS,
     ALL_IDS,
+    EVALUATION,
+    OVERDUE_VERSION,
     PRESENT_IDS,
     Federation,
     adapter,
@@ -132,3 +136,23 @@ def test_members_whose_history_has_expired_are_counted(tmp_path, settings):
         federation.run_until_overdue()
         assert get_missing_counts(federation.run_round()) == {"expired": 2}
         assert federation.get_task() is None
+
+
+def test_absent_members_are_not_held_to_the_first_release_of_an_untrained_replacement(tmp_path):
+    with create_cluster(tmp_path) as cluster, run_worker_thread(cluster.admin_kit, create_model()):
+        federation = Federation(cluster)
+        federation.run_until_overdue()
+        federation.wait_for_result()
+        replace_model(federation, write_initial_model(tmp_path / "new", has_program=False))
+        release_version(federation, federation.model.version)
+        federation.run_round()
+        run_represented_round(federation)
+        federation.wait_for_result()
+        # The first member has already evaluated this version, with the usual loss.
+        evaluations = dict.fromkeys(PRESENT_IDS, replace(EVALUATION, loss=EVALUATION.loss / 3))
+        federation.run_round(evaluations=evaluations)
+        assert federation.get_task() is None
+        assert federation.read_files()["targets"] == {}
+        for _ in range(OVERDUE_VERSION):  # The last stand-in counts until it is too late.
+            report = federation.run_round(evaluations=evaluations)
+        assert get_missing_counts(report) == {"model_retrained": 2}

@@ -23,6 +23,7 @@ from layerfair.rounds.stand_ins import (
     get_stand_in_state,
     get_valid_targets,
     read_earlier_versions,
+    select_preserved_versions,
 )
 from layerfair.tensors import ModelSchema
 
@@ -43,9 +44,13 @@ async def plan_stand_in_state(
     overdue_ids = (
         compute_overdue_ages(plan.settings, plan.state, earlier_versions).keys() - live_ids
     )
-    requested_ids, next_ids = (
-        request_stand_in(plan.settings, state, earlier_versions).overdue_weights.keys()
-        for state in (plan.state, outcome.state)
+    unexpired_ids, requested_ids, next_ids = (
+        request_stand_in(plan.settings, state, versions).overdue_weights.keys()
+        for state, versions in (
+            (plan.state, earlier_versions),
+            (plan.state, select_preserved_versions(earlier_versions, plan.state)),
+            (outcome.state, select_preserved_versions(earlier_versions, outcome.state)),
+        )
     )
     if not overdue_ids and not next_ids:
         return None, Transaction(
@@ -80,7 +85,8 @@ async def plan_stand_in_state(
             reasons |= dict.fromkeys(result.similar_member_ids, "similar_member_attends")
             reasons |= dict.fromkeys(result.failed_member_ids, "worker_failed")
         reasons |= dict.fromkeys(missing_ids - references, "no_reference")
-        reasons |= dict.fromkeys(missing_ids - requested_ids, "expired")
+        reasons |= dict.fromkeys(missing_ids - requested_ids, "model_retrained")
+        reasons |= dict.fromkeys(missing_ids - unexpired_ids, "expired")
         coverage = StandInCoverage(
             overdue_member_count=len(overdue_ids),
             represented_member_count=len(overdue_ids) - len(missing_ids),

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.aggregation import AggregatorState
 from layerfair.aggregation.policies.stand_in import are_targets_valid
 from layerfair.metadata import MetadataStore, Snapshot, Transaction
 from layerfair.protocol.stand_in import StandInSummary
@@ -32,6 +33,8 @@ TARGETS_RANGE = keys.build_range(keys.STAND_IN_TARGETS)
 RESULT_RANGE = keys.build_range(keys.STAND_IN_RESULTS)
 # These decide which targets are valid.
 RELEASE_KEYS = (keys.PUBLISHED, keys.RELEASES)
+# A replacement was untrained if most members' losses fall below this share of their first ones.
+_UNTRAINED_LOSS_RATIO = 0.5
 
 
 @dataclass(frozen=True)
@@ -145,6 +148,20 @@ async def read_earlier_versions(metadata: MetadataStore, schema_version: int) ->
         for version, member_id in sorted(pairs)
         if member_id in enrolled_ids
     }
+
+
+def select_preserved_versions(
+    earlier_versions: dict[str, int], state: AggregatorState
+) -> dict[str, int]:
+    """Return `earlier_versions`, or none of them if the replacement proves to have been untrained.
+
+    Its first release then has nothing to preserve for the members that have not attended since,
+    and a stand-in would only keep them from gaining from the others.
+    """
+    has_fallen = [
+        loss.latest < _UNTRAINED_LOSS_RATIO * loss.first for loss in state.losses.values()
+    ]
+    return {} if 2 * sum(has_fallen) > len(has_fallen) else earlier_versions
 
 
 def list_member_keys(member_id: str) -> list[str]:

@@ -39,6 +39,7 @@ from layerfair.rounds.stand_ins import (
     get_valid_targets,
     list_member_keys,
     read_earlier_versions,
+    select_preserved_versions,
 )
 from layerfair.server.model_context import ModelContext
 from layerfair.storage.catalog import declare_intent
@@ -93,8 +94,9 @@ async def read_task(context: ModelContext) -> tuple[StandInTask, Published, Rele
     references, release = get_references(snapshot), find_target_release(snapshot)
     settings = build_settings(live.strategy, live.get_policy_settings())
     earlier_versions = await read_earlier_versions(context.metadata, context.schema_version)
+    preserved_versions = select_preserved_versions(earlier_versions, checkpoint.state)
     task = StandInTask(
-        request_stand_in(settings, checkpoint.state, earlier_versions),
+        request_stand_in(settings, checkpoint.state, preserved_versions),
         published.model.digest,
         {member_id: stored.file.object_id for member_id, stored in references.items()},
         {key: stored.file.object_id for key, stored in get_valid_targets(snapshot).items()},

@@ -18,6 +18,7 @@ const MISSING_STAND_IN_CAUSES = {
   no_reference: "no reference was sent",
   no_release: "training descends from no release yet",
   expired: "the history has expired, or the strategy keeps none",
+  model_retrained: "the model was replaced, and has been trained anew without them",
   no_program: "no worker runs, and the model file has no program",
   no_pytorch: "no worker runs, and the coordinator lacks PyTorch",
   worker_late: "the worker has not finished in time",
