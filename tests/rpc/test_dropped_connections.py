@@ -31,14 +31,15 @@ def drop_incoming_packets(client):
 
 
 @pytest.fixture
-async def link(tmp_path):
-    """Two clients of server 0, and the listener of server 1's `control_port`."""
+async def link(tmp_path, request):
+    """Two clients of server 0, and the listener of one of server 1's ports."""
+    port_name = getattr(request, "param", "control_port")
     cluster, table = create_metadata_cluster(tmp_path, 3), PeerTable(3)
     config, target, _ = (server.config for server in cluster.servers)
     for index in range(3):
         table.set_health(index, ServerHealth())
     link = SimpleNamespace(table=table, has_arrived=asyncio.Event(), can_answer=asyncio.Event())
-    link.client, link.heartbeat_client = (PeerClient(config, table, "control_port") for _ in "ab")
+    link.client, link.heartbeat_client = (PeerClient(config, table, port_name) for _ in "ab")
     publisher = ReportPublisher(PeerTable(3), 1)
 
     async def answer_request(request):
@@ -59,7 +60,7 @@ async def link(tmp_path):
     application.add_routes([web.post("/stage", answer_request), *publisher.create_routes()])
     application.on_response_prepare.append(add_identity)
     tls = create_peer_server_context(target)
-    listener = await start_listener(application, address.host, address.control_port, tls)
+    listener = await start_listener(application, address.host, getattr(address, port_name), tls)
     tasks = [listener, asyncio.create_task(publish_reports())]
     yield link
     link.can_answer.set()
@@ -73,6 +74,7 @@ async def link(tmp_path):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_request_sent", [False, True])
+@pytest.mark.parametrize("link", ["control_port", "peer_port"], indirect=True)
 async def test_request_on_a_dropped_connection_fails_before_its_timeout(link, is_request_sent):
     assert await link.client.request(1, "/stage", b"") == b"answer"
     request = asyncio.create_task(link.client.request(1, "/stage", b"delay", timeout=600))

@@ -1,9 +1,11 @@
 """Bulk requests between a real client and a real listener."""
 
 import asyncio
+import ctypes
 import errno
 import os
 import socket
+import struct
 from contextlib import suppress
 from types import SimpleNamespace
 
@@ -76,6 +78,18 @@ async def test_bodies_of_any_size_share_one_connection(link):
         body = os.urandom(size)
         assert bytes(await link.client.transfer(1, "/echo", body, "é")) == "é".encode() + body
     assert len(link.accepted) == 1
+
+
+@pytest.mark.slow
+async def test_transfer_on_a_dropped_connection_fails_before_its_timeout(link):
+    await link.client.transfer(1, "/echo", b"")
+    (stream,) = link.client._pools[1]._idle_streams
+    program = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))  # BPF: return 0.
+    option = struct.pack("HP", 1, ctypes.addressof(program))
+    stream.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, 26, option)
+    with pytest.raises(PeerError, match="packets are dropped"):
+        await asyncio.wait_for(link.client.transfer(1, "/echo", b"", timeout=600), 25)
+    assert bytes(await link.client.transfer(1, "/echo", b"answer")) == b"answer"
 
 
 async def test_both_ends_use_keepalive_and_the_same_congestion_control(link):

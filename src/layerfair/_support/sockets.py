@@ -21,6 +21,7 @@ _COALESCED_BYTES = 192 * 1024  # It fits in one read of the event loop, with the
 _MAX_TLS_RECORD_BYTES = 17 * 1024
 _TCPI_UNACKED = struct.Struct("24xI")  # The field of Linux's `struct tcp_info`.
 _TCPI_BYTES_ACKED_AND_RECEIVED = struct.Struct("120xQQ")
+_TCPI_RETRIES_AND_ACK_AGE = struct.Struct("2xBB52xI")
 _TCPI_RTT = struct.Struct("68xI")
 _TCPI_RETRANSMITTED_AND_DUPLICATES = struct.Struct("100xI112xI")
 _TCPI_MIN_RTT = struct.Struct("148xI")
@@ -119,6 +120,18 @@ def is_awaiting_acknowledgement(connection: socket.socket) -> bool:
     The other end's kernel acknowledges packets however busy its process is.
     """
     return any(_read_tcp_info(connection, _TCPI_UNACKED))
+
+
+def is_unacknowledged_too_long(connection: socket.socket) -> bool:
+    """Return whether packets are being repeated, and none was acknowledged in the keepalive's time.
+
+    Unlike `limit_acknowledgement_time`, this spares an end that acknowledges but does not read.
+    """
+    if not (fields := _read_tcp_info(connection, _TCPI_RETRIES_AND_ACK_AGE)):
+        return False
+    retransmission_count, probe_count, milliseconds = fields
+    is_repeating = retransmission_count > 0 or probe_count > 1
+    return is_repeating and milliseconds > 1000 * (_KEEPALIVE_IDLE_SECONDS + _KEEPALIVE_PROBE_COUNT)
 
 
 def count_lost_segments(connection: socket.socket) -> int:

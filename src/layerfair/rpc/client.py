@@ -3,8 +3,9 @@
 import asyncio
 import socket
 import ssl
+import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, Literal, TypeVar
 from weakref import WeakKeyDictionary, WeakSet
@@ -15,6 +16,7 @@ from aiohttp.connector import Connection
 from layerfair._support.sockets import (
     configure_peer_socket,
     enable_keepalive,
+    is_unacknowledged_too_long,
     limit_acknowledgement_time,
     reset_connection,
 )
@@ -109,6 +111,7 @@ class PeerClient:
             for index in range(table.server_count)
         ]
         self.pending_request_count = 0
+        self._sockets_checked_at = 0.0
 
     def _create_session(self, server_index: int, tls: ssl.SSLContext) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
@@ -127,7 +130,7 @@ class PeerClient:
     def _create_socket(self, address: aiohttp.AddrInfoType) -> socket.socket:
         self.sockets.add(connection := configure_peer_socket(socket.socket(*address[:3])))
         enable_keepalive(connection)
-        if self._port_name == "control_port":  # Transfers on the other port have hedge times.
+        if self._port_name == "control_port":  # The other port has `_close_dropped_connections`.
             limit_acknowledgement_time(connection)
         return connection
 
@@ -204,6 +207,13 @@ class PeerClient:
         self._check_response(server_index, path, status, fields, response.body)
         return response.body
 
+    def _close_dropped_connections(self) -> None:
+        if time.monotonic() - self._sockets_checked_at >= HEARTBEAT_SECONDS:
+            self._sockets_checked_at = time.monotonic()
+            for connection in filter(is_unacknowledged_too_long, list(self.sockets)):
+                with suppress(OSError):
+                    connection.shutdown(socket.SHUT_RDWR)
+
     async def _await_while_connected(self, server_index: int, path: str, call: Awaitable[T]) -> T:
         task = asyncio.ensure_future(call)
         name = self._config.servers[server_index].name
@@ -216,6 +226,7 @@ class PeerClient:
                 if self._is_bypassed(server_index) and not was_bypassed:
                     raise PeerError(server_index, f"the link to {name} became slow during {path}")
                 self.table.request_probes()
+                self._close_dropped_connections()
             return task.result()
         finally:
             task.cancel()

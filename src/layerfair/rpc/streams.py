@@ -6,8 +6,8 @@ decrypted straight into its final buffer. See journal/transfer-cpu.md.
 
 import asyncio
 import struct
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import cast
 
@@ -18,6 +18,7 @@ from layerfair._support.sockets import (
     coalesce_reads,
     configure_peer_socket,
     enable_keepalive,
+    is_unacknowledged_too_long,
     reset_connection,
 )
 
@@ -31,6 +32,7 @@ _MAX_HEADER_BYTES = 1 << 20
 _WRITE_BYTES = 256 * 1024
 _PERSISTENT_CONNECTION_COUNT = 8
 _SURPLUS_IDLE_SECONDS = 60
+_ACKNOWLEDGEMENT_CHECK_SECONDS = 0.5
 
 
 @dataclass(frozen=True)
@@ -111,6 +113,23 @@ class MessageStream(asyncio.BufferedProtocol):
             self.connection_lost(ConnectionAbortedError(cause))
             reset_connection(self.transport)
 
+    @contextmanager
+    def abort_if_unacknowledged(self) -> Iterator[None]:
+        """Keepalive probes do not cover a connection that has sent bytes."""
+
+        def check_connection() -> None:
+            nonlocal timer
+            timer = loop.call_later(_ACKNOWLEDGEMENT_CHECK_SECONDS, check_connection)
+            if self.is_open and is_unacknowledged_too_long(self._socket):
+                self.abort("the connection's packets are dropped")
+
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(_ACKNOWLEDGEMENT_CHECK_SECONDS, check_connection)
+        try:
+            yield
+        finally:
+            timer.cancel()
+
     async def send_message(self, message: Message) -> None:
         header, body = encode_json(message.header), memoryview(message.body)
         await self._write(_SIZES.pack(len(header), len(body)) + header)
@@ -184,8 +203,9 @@ class StreamPool:
         self._idle_streams = [stream for stream in self._idle_streams if stream.is_open]
         stream = self._idle_streams.pop() if self._idle_streams else await self._connect()
         try:
-            await stream.send_message(request)
-            response = await stream.receive_message()
+            with stream.abort_if_unacknowledged():
+                await stream.send_message(request)
+                response = await stream.receive_message()
         except BaseException:
             stream.abort("the request was abandoned")
             raise
