@@ -116,6 +116,7 @@ class MessageStream(asyncio.BufferedProtocol):
     @contextmanager
     def abort_if_unacknowledged(self) -> Iterator[None]:
         """Keepalive probes do not cover a connection that has sent bytes."""
+        timer: asyncio.TimerHandle
 
         def check_connection() -> None:
             nonlocal timer
