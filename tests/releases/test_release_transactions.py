@@ -57,6 +57,14 @@ async def test_second_of_two_concurrent_changes_fails(store, first, second):
     assert not await store.commit(delayed)
 
 
+@pytest.mark.parametrize("name", ["close", "release", "rollback"])
+async def test_change_does_not_undo_an_erasure_in_the_decision_state(store, name):
+    await store.commit(await plan_change(store, "open"))
+    delayed = await plan_change(store, name)
+    await store.commit(Transaction(puts={keys.DECISION_STATE: b"{}"}))
+    assert not await store.commit(delayed)
+
+
 async def test_decision_omits_no_acknowledged_evaluation(store):
     await store.commit(await plan_change(store, "open"))
     delayed = await plan_change(store, "close")

@@ -273,10 +273,11 @@ class ReleaseChange:
             keys.DECISION_STATE: encode_json(self.decision_state),
             **self._results,
         }
+        compared_keys = (keys.RELEASES, keys.DECISION_STATE)  # An erasure rewrites only the second.
         if not self._has_closed_candidate:
-            return Transaction(get_revisions(self.snapshot, keys.RELEASES), puts)
+            return Transaction(get_revisions(self.snapshot, *compared_keys), puts)
         # Every evaluation writes one of these, so the report lacks none that was acknowledged.
-        revisions = get_revisions(self.snapshot, keys.RELEASES, *FENCE_KEYS)
+        revisions = get_revisions(self.snapshot, *compared_keys, *FENCE_KEYS)
         return Transaction(revisions, puts, delete_prefixes=[keys.CANDIDATE_EVALUATIONS])
 
 
