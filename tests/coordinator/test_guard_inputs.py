@@ -1,5 +1,6 @@
 """The regression guard receives the evaluations that arrive after the next round has closed."""
 
+import json
 import math
 from contextlib import ExitStack
 
@@ -84,7 +85,10 @@ def test_early_close_aggregates_no_update_if_its_reason_disappears(tmp_path, mon
                 assert member.put_update("late", model).status == 200
         else:
             for member_id in ("member-002", "member-003"):
-                run_command(cluster.admin_kit, "member", "revoke", member_id)
+                # Starting two commands can outlast the coordinator's timeout for the delayed step.
+                body = json.dumps({"member_id": member_id}).encode()
+                path = "/v1/admin/members/revoke"
+                assert RawApi(cluster.admin_kit).request("POST", path, body).status == 204
         injector.resume()
         assert members[0].put_evaluation(members[0].fetch_model(model.version)).status == 204
         report = RawApi(cluster.admin_kit).wait_for_report(2)
