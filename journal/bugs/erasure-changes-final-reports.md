@@ -11,4 +11,6 @@
   disclose its first letters.
 - **Cost:** A rewritten record can list its members once more. It shows the pseudonym's alphabetical position, as the
   order of its other lists already did.
+- **Second tester:** A retired model's summary that was read between the rewrites of a round and of its evaluations counted the member twice,
+  and stayed cached. Both are now one transaction.
 - **Test:** `tests/coordinator/test_erased_records.py`.

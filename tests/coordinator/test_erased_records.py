@@ -77,10 +77,11 @@ async def test_report_of_a_retired_model_keeps_its_largest_members(store):
         for prefix in (keys.ROUNDS, keys.EVALUATIONS):
             for transaction in plan_rewrite(await store.read(*ranges), prefix, pseudonyms):
                 assert await store.commit(transaction)
-        snapshot = await store.read(*ranges)
-        record = get_record(snapshot, round_key, RoundRecord)
-        rewritten = CommittedRound(record, list_evaluations(snapshot, 5))
-        assert summarize_round(rewritten) == summarize_round(committed)
+                snapshot = await store.read(*ranges)
+                record = get_record(snapshot, round_key, RoundRecord)
+                rewritten = CommittedRound(record, list_evaluations(snapshot, 5))
+                assert summarize_round(rewritten) == summarize_round(committed)
+        assert set(pseudonyms.values()) < {entry.member_id for entry in rewritten.evaluations}
 
 
 @pytest.mark.parametrize("prefix", [keys.RELEASE_RESULTS, keys.CANDIDATE_RESULTS])

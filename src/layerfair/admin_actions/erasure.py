@@ -37,9 +37,12 @@ def plan_erasure(snapshot: Snapshot, member_id: str) -> Change:
         **encode_retired_hashes(*credential_hashes),
         **encode_erased_hashes(credential_hashes),
         **model_puts,
+        # Rewriting it fails the commits that have read the member's record.
+        keys.ERASURE_COUNT: encode_json(find_record(snapshot, keys.ERASURE_COUNT, int) or 0),
     }
     deletes = [keys.build_key(keys.MEMBERS, member_id), get_invitation_key(member_id)]
-    transaction = Transaction(get_revisions(snapshot, *model_puts), puts, deletes)
+    revisions = get_revisions(snapshot, keys.ERASURE_COUNT, *model_puts)
+    transaction = Transaction(revisions, puts, deletes)
     return Change(transaction, {"member_ids": [erasure.pseudonym]})
 
 
@@ -67,5 +70,12 @@ def erase_member(member_id: str) -> Action:
         return plan_erasure(snapshot, member_id)
 
     retired_range, audit_range = map(keys.build_range, (keys.RETIRED_HASHES, keys.AUDIT_ENTRIES))
-    ranges = (member_key, retired_range, audit_range, MODEL_RANGE, ERASURE_RANGE)
+    ranges = (
+        member_key,
+        retired_range,
+        audit_range,
+        MODEL_RANGE,
+        ERASURE_RANGE,
+        keys.ERASURE_COUNT,
+    )
     return Action("member.erase", member_id, ranges, plan_change)

@@ -132,7 +132,21 @@ def plan_rewrite(
         transactions.append(
             Transaction({entry.key: entry.revision}, {key: encode_json(record)}, deletes)
         )
+    if prefix == keys.ROUNDS:
+        return _add_evaluation_rewrites(snapshot, transactions, pseudonyms)
     return transactions
+
+
+def _add_evaluation_rewrites(
+    snapshot: Snapshot, round_rewrites: list[Transaction], pseudonyms: Mapping[str, str]
+) -> list[Transaction]:
+    """A report that saw only one of the two rewrites would count the member twice."""
+    by_key = {key: rewrite for rewrite in round_rewrites for key in rewrite.puts}
+    for rewrite in plan_rewrite(snapshot, keys.EVALUATIONS, pseudonyms):
+        (evaluation_key,) = rewrite.puts
+        if (key := keys.build_key(keys.ROUNDS, int(evaluation_key.split("/")[1]))) in by_key:
+            by_key[key] = by_key[key].merge(rewrite)
+    return list(by_key.values())
 
 
 def plan_absentee_rewrite(snapshot: Snapshot, pseudonyms: Mapping[str, str]) -> list[Transaction]:

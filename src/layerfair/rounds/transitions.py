@@ -177,7 +177,7 @@ def list_commit_ranges(state: RoundState) -> list[Range]:
     versions = [build_range(keys.VERSIONS)] if state.has_pending_request else []
     member_ranges = map(build_range, (keys.MEMBERS, keys.REFUSALS))
     score_ranges = list_score_ranges(state.published.version)
-    return [*score_ranges, *member_ranges, *versions, Range(keys.AUDIT_COUNT)]
+    return [*score_ranges, *member_ranges, *versions, Range(keys.ERASURE_COUNT)]
 
 
 def _find_last_evaluated_versions(
@@ -265,4 +265,5 @@ def commit_round(
         transaction = transaction.merge(Transaction(get_revisions(state_snapshot, *STATE_KEYS)))
     puts = {keys.COMMITTED: encode_json(version), round_key: encode_json(record)}
     # An erasure deletes a member, and rewrites the rounds of a paused model.
-    return transaction.merge(Transaction(get_revisions(details, round_key, keys.AUDIT_COUNT), puts))
+    revisions = get_revisions(details, round_key, keys.ERASURE_COUNT)
+    return transaction.merge(Transaction(revisions, puts))
