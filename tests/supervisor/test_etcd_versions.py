@@ -6,6 +6,7 @@ import shutil
 from contextlib import nullcontext
 from pathlib import Path
 
+import psutil
 import pytest
 from support.cluster import wait_until
 from support.etcd_versions import (
@@ -67,6 +68,7 @@ def run_check(server):
         ("echo etcd Version: 3.7.3", r"is etcd 3\.7\.3; expected"),
         ("echo etcd Version: 4.0.0", r"is etcd 4\.0\.0; expected"),
         ("echo GLIBC_2.38 not found; exit 1", "GLIBC_2.38 not found"),
+        ("kill -9 $$", "terminated by signal 9"),
         (
             f'[ "$1" = --version ] || set -- --removed "$@"; {RUN_ETCD}',
             "flag provided but not defined: -removed",
@@ -109,6 +111,23 @@ async def test_failure_to_start_keeps_the_disk_and_the_voter(start_metadata_clus
     c.start()
     assert await read_value(c) == b"1"
     assert (await read_membership(a)).members == members
+
+
+@pytest.mark.parametrize("signal_number", [9, 15])
+async def test_server_survives_a_killed_version_query(
+    start_metadata_cluster, script_path, signal_number
+):
+    *_, server = (await start_metadata_cluster(3, etcd_executable=str(script_path))).servers
+    write_script(script_path, f"kill -{signal_number} $$")
+    (etcd,) = psutil.Process(server.pid).children()
+    etcd.kill()
+    message = f"terminated by signal {signal_number}"
+    await asyncio.to_thread(
+        wait_until, lambda: not server.is_running() or message in server.log_path.read_text()
+    )
+    write_script(script_path, RUN_ETCD)
+    assert server.is_running()
+    assert await read_value(server) == b"1"
 
 
 async def wait_for_cluster_version(server, version):

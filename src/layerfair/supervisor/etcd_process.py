@@ -8,6 +8,7 @@ import os
 import platform
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -164,19 +165,26 @@ def _build_environment(config: ServerConfig) -> dict[str, str]:
 
 
 def _query_version(config: ServerConfig, command: list[str]) -> EtcdVersion:
-    """Run `command` with `--version`, which makes etcd parse its flags and exit."""
-    try:
-        output = subprocess.run(
-            [*command, "--version"],
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            env=_build_environment(config),
-            errors="replace",
-            check=False,
-        ).stdout
-    except OSError as error:
-        raise ConfigurationError(f"cannot run etcd_executable {command[0]}: {error}") from error
+    """Run `command` with `--version`, which makes etcd parse its flags and exit.
+
+    Raises OSError if it cannot start or is killed, which may not recur.
+    """
+    result = subprocess.run(
+        [*command, "--version"],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        env=_build_environment(config),
+        errors="replace",
+        check=False,
+    )
+    if result.returncode < 0:
+        signal_number = -result.returncode
+        raise ChildProcessError(
+            f"etcd_executable {command[0]} was terminated by signal {signal_number} "
+            f"({signal.strsignal(signal_number)}) before it printed its version"
+        )
+    output = result.stdout
     if version := parse_version(output.partition("etcd Version: ")[2]):
         return version
     first_line = output.partition("\n")[0]

@@ -21,6 +21,13 @@ def _check_shared_memory() -> None:
         ) from error
 
 
+def _check_etcd_executable(config: ServerConfig) -> None:
+    try:
+        check_etcd(config)
+    except OSError as error:
+        raise ConfigurationError(f"cannot run etcd_executable: {error}") from error
+
+
 def check_server_directory(config: ServerConfig) -> None:
     for path in (config.initial_model_path, config.schema_path, config.bootstrap_path):
         if not path.is_file():
@@ -29,7 +36,7 @@ def check_server_directory(config: ServerConfig) -> None:
     create_api_context(config)
     check_own_certificate(config)
     if len(config.servers) > 1:
-        check_etcd(config)
+        _check_etcd_executable(config)
     else:
         check_database(config)
 
