@@ -123,9 +123,11 @@ class Scrubber:
                 )
 
     async def _accept_database(self, inode: int, is_content_verified: bool) -> None:
+        self.provenance.set_dissenters(())
+        # A database that is reported as verified must not count as a copy after a restart.
+        await asyncio.to_thread(self.provenance.save_changes)
         self._is_digest_due |= inode != self._condition.verified_inode
         self._condition.verified_inode, self._unverified_count = inode, 0
-        self.provenance.set_dissenters(())
         self._set_state("verified", None)
         await asyncio.to_thread(retain_database, self._config, inode)
         if is_content_verified and (self._is_digest_due or not self.digests.read_digest()):
