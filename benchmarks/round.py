@@ -9,6 +9,12 @@ On separate machines, with the same workload options for `model` and `members`:
 3. `export` copies the reports and models. `verify` checks those, and `summarize` reads all files.
 
 Round 1 has no history, and from round 3 on all live members hold the previous version.
+
+With --stand-ins, also on `monitor`, the servers need PyTorch. The members rotate until all have
+attended, and the last ones stay. The others are overdue from their fourth missed round, which is
+round 5 at the earliest. Shard 0 releases version 1, and saves each stand-in update beside its
+--output as stand-in-VERSION.safetensors. `verify` needs those files in its --directory, and
+replays them as rows; it does not compute them again.
 """
 
 import argparse
@@ -55,6 +61,15 @@ def build_load_options(arguments: argparse.Namespace, **values: object) -> LoadO
     return LoadOptions(**{name: getattr(arguments, name) for name in names} | values)
 
 
+def write_initial_model(workload: Workload, path: Path) -> None:
+    if workload.has_stand_ins:
+        from round_support.stand_in_model import write_program_model
+
+        write_program_model(workload, path)
+    else:
+        write_model(workload.generate_initial_weights(), path)
+
+
 @contextmanager
 def repeat_after_signal(action: Callable[[], None]) -> Iterator[None]:
     """After SIGTERM or SIGINT, call `action` from a thread until the block ends."""
@@ -96,7 +111,8 @@ def monitor_servers(arguments: argparse.Namespace, group_ids: dict[str, int]) ->
             target=monitor.kill_at_close, args=(plan, group_ids, path), daemon=True
         ).start()
     with repeat_after_signal(stop_event.set), ThreadPoolExecutor(len(group_ids)) as executor:
-        list(executor.map(lambda s: monitor.sample_usage(*s, path, stop_event), group_ids.items()))
+        options = (path, stop_event, arguments.has_stand_ins)
+        list(executor.map(lambda s: monitor.sample_usage(*s, *options), group_ids.items()))
 
 
 def summarize_run(run: Run, json_path: Path | None) -> None:
@@ -110,9 +126,12 @@ def summarize_run(run: Run, json_path: Path | None) -> None:
 
 
 def print_verification(result: Record) -> None:
+    count = result["represented_count"]
+    stand_in = f"a stand-in row for {count}, " if count else ""
     print(
         f"Version {result['version']} matches the float64 reference: {result['history_count']} "
-        f"members in history, largest error {result['error_ratio']:.2f} of the tolerance, "
+        f"members in history, {stand_in}"
+        f"largest error {result['error_ratio']:.2f} of the tolerance, "
         f"lowest cosine {result['min_cosine']:.1e} with a decoded update and "
         f"{result['min_unrounded_cosine']:.1e} with an unrounded one",
         flush=True,
@@ -121,7 +140,7 @@ def print_verification(result: Record) -> None:
 
 def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> Run:
     workload = build_workload(arguments)
-    write_model(workload.generate_initial_weights(), directory / "0.safetensors")
+    write_initial_model(workload, directory / "0.safetensors")
     rounds = RoundSettings(
         round_seconds=0.05,
         min_updates=workload.live_count,
@@ -200,7 +219,7 @@ def run_command(arguments: argparse.Namespace) -> None:
             with repeat_after_signal(kill_children):  # The run then fails, and deletes its files.
                 run_local(arguments)
         case "model":
-            write_model(build_workload(arguments).generate_initial_weights(), arguments.output)
+            write_initial_model(build_workload(arguments), arguments.output)
         case "members":
             with repeat_after_signal(kill_children):
                 run_shard(arguments)

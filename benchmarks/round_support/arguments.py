@@ -37,6 +37,10 @@ def _add_option(
     )
 
 
+def _add_stand_ins_flag(parser: ArgumentParser, text: str) -> None:
+    parser.add_argument("--stand-ins", action="store_true", dest="has_stand_ins", help=text)
+
+
 def _add_workload_options(parser: ArgumentParser) -> None:
     for flag, field, parse, text in (
         ("--members", "member_count", parse_count, "enrolled members"),
@@ -55,6 +59,7 @@ def _add_workload_options(parser: ArgumentParser) -> None:
     )
     text = "period of the uploads of round 1, 2, ...; half of them start in its last minute"
     _add_option(parser, "--arrival-seconds", float, Workload.arrival_seconds, text, nargs="+")
+    _add_stand_ins_flag(parser, "use an MLP with a program, and let members become overdue")
 
 
 def _add_load_options(parser: ArgumentParser) -> None:
@@ -79,6 +84,9 @@ def _add_load_options(parser: ArgumentParser) -> None:
         dest="reads_reports",
         help="each member reads the status and the previous report before its upload",
     )
+    text = "rounds whose uploads start only when the previous version's stand-in is stored"
+    options = {"nargs": "+", "dest": "stand_in_wait_rounds"}
+    _add_option(parser, "--await-stand-in", parse_count, (), text, **options)
     _add_option(parser, "--timeout", float, LoadOptions.timeout, "seconds for any one wait")
 
 
@@ -120,6 +128,7 @@ def build_parser(description: str) -> ArgumentParser:
     _add_option(monitor, "--name", str, ..., "the server's name, as in /v1/status")
     _add_option(monitor, "--output", Path, ..., "file of records", dest="monitor_path")
     _add_kill_options(monitor)
+    _add_stand_ins_flag(monitor, "also record the stand-in worker's share")
 
     summarize = add_command("summarize", help="print the figures of each round")
     verify = add_command("verify", help="compare every version with a float64 computation")
@@ -136,9 +145,8 @@ def build_parser(description: str) -> ArgumentParser:
     _add_option(disk, "--writers", parse_count, 8, "threads")
 
     for command in (members, monitor):
-        _add_option(
-            command, "--admin-kit", Path, None, "for --close-delay, --observer and --kill-round"
-        )
+        text = "for --close-delay, --observer, --stand-ins and --kill-round"
+        _add_option(command, "--admin-kit", Path, None, text)
     export = add_command("export", help="copy a finished run's reports and models")
     _add_workload_options(export)
     _add_option(export, "--admin-kit", Path, ..., "the administrator's kit")

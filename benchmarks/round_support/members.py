@@ -11,7 +11,7 @@ import os
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
 from functools import partial
@@ -31,6 +31,7 @@ from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.tensors.quantization import MIN_QUANTIZED_SIZE
 from round_support.errors import BenchmarkError
 from round_support.records import append_record, create_output
+from round_support.stand_ins import observe_worker, wait_for_result
 from round_support.workload import Workload
 
 _POLL_SECONDS = 0.2
@@ -57,6 +58,7 @@ class LoadOptions:
     has_observer: bool = False
     reads_reports: bool = False
     max_transfer_count: int | None = None
+    stand_in_wait_rounds: Sequence[int] = ()
     record_counts: Callable[[int], None] = lambda round_number: None
     """Called after each round, and with 0 before the first."""
 
@@ -107,6 +109,10 @@ class _Member:
             **self.times,
             **fields,
         )
+
+    def upload_reference(self) -> None:
+        reference = self.workload.generate_reference(self.index)
+        self.client.upload_reference(reference, self.options.timeout)
 
     def upload_update(self, base: Model) -> None:
         self.times = {"started_at": time.time()}
@@ -174,7 +180,12 @@ class _Member:
 
 def _hold_initial_model(workload: Workload, digest: str, clients: list[Client]) -> None:
     """Give the clients version 0 without downloads, which would double a short run's time."""
-    content = np.frombuffer(safetensors.numpy.save(workload.generate_initial_weights()), np.uint8)
+    if workload.has_stand_ins:  # Only the servers' file has the program.
+        clients[0].fetch_model()
+        content = HeldModel(clients[0].transport.state_directory).read_content()
+    else:
+        weights = workload.generate_initial_weights()
+        content = np.frombuffer(safetensors.numpy.save(weights), np.uint8)
     for client in clients:
         client.transport.state_directory.mkdir(parents=True, exist_ok=True)
         HeldModel(client.transport.state_directory).save_content(digest, content)
@@ -187,6 +198,8 @@ def _run_process(workload: Workload, options: LoadOptions, indices: range, barri
         statuses = list(
             executor.map(lambda member: member.client.get_status(options.timeout), members.values())
         )
+        if workload.has_stand_ins:
+            list(executor.map(_Member.upload_reference, members.values()))
     digest, client = statuses[0]["digest"], members[indices[0]].client
     # The client sends trained minus base weights. With a zero base it sends the generated values
     # whatever was published. The zeros are written, so that reading them costs what weights would.
@@ -212,6 +225,8 @@ def _run_process(workload: Workload, options: LoadOptions, indices: range, barri
         if barrier.wait() == 0:  # One process of each machine polls.
             _wait_for_commit(workload, options, client, round_number)
             options.record_counts(round_number)
+            if round_number + 1 in options.stand_in_wait_rounds:
+                wait_for_result(workload, options.admin_kit, options.timeout)
         barrier.wait()
         digest = client.get_status(options.timeout)["digest"]
 
@@ -298,6 +313,11 @@ def run_members(workload: Workload, options: LoadOptions) -> None:
     ]
     if (options.close_delay or options.has_observer) and options.admin_kit is None:
         raise BenchmarkError("--close-delay and --observer require --admin-kit")
+    if (workload.has_stand_ins or options.stand_in_wait_rounds) and options.admin_kit is None:
+        raise BenchmarkError("--stand-ins and --await-stand-in require --admin-kit")
+    if workload.has_stand_ins and options.shard_index == 0:
+        arguments = (workload, options.admin_kit, options.output_path, options.timeout)
+        tasks.append((observe_worker, *arguments))
     if options.has_observer and options.shard_index == 0:
         tasks.append((_download_whole_models, workload, options))
     if options.close_delay and options.shard_index == 0:

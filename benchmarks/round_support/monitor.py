@@ -60,18 +60,35 @@ def _read_memory_bytes(pid: int) -> int:
     )
 
 
-def sample_usage(name: str, group_id: int, output_path: Path, stop_event: threading.Event) -> None:
+def _is_stand_in_worker(pid: int) -> bool:
+    """No other process of a server loads PyTorch."""
+    return b"libtorch_cpu" in Path(f"/proc/{pid}/maps").read_bytes()
+
+
+def sample_usage(
+    name: str,
+    group_id: int,
+    output_path: Path,
+    stop_event: threading.Event,
+    has_stand_ins: bool = False,
+) -> None:
     """Append a record every half second, until `stop_event` is set or the group has exited."""
     cpu_seconds_by_pid = {}  # Keeps the processes that have exited.
-    is_last_sample = False
+    is_last_sample, worker_pids = False, set()
     while not is_last_sample:
-        is_last_sample, memory_bytes = stop_event.is_set(), 0
+        is_last_sample, memory_by_pid = stop_event.is_set(), {}
         for process in _iterate_group(group_id):
             with suppress(OSError, psutil.Error):
                 cpu_seconds_by_pid[process.pid] = sum(process.cpu_times()[:2])
-                memory_bytes += _read_memory_bytes(process.pid)
-        if not memory_bytes:
+                memory_by_pid[process.pid] = _read_memory_bytes(process.pid)
+                if has_stand_ins and _is_stand_in_worker(process.pid):
+                    worker_pids.add(process.pid)
+        if not (memory_bytes := sum(memory_by_pid.values())):
             return
+        worker_usage = {
+            "worker_cpu_seconds": round(sum(cpu_seconds_by_pid[pid] for pid in worker_pids), 2),
+            "worker_memory_bytes": sum(memory_by_pid.get(pid, 0) for pid in worker_pids),
+        }
         append_record(
             output_path,
             "usage",
@@ -79,6 +96,7 @@ def sample_usage(name: str, group_id: int, output_path: Path, stop_event: thread
             time=time.time(),
             cpu_seconds=round(sum(cpu_seconds_by_pid.values()), 2),
             memory_bytes=memory_bytes,
+            **(worker_usage if has_stand_ins else {}),
         )
         stop_event.wait(_SAMPLE_SECONDS)
 

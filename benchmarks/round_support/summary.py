@@ -7,6 +7,7 @@ import numpy as np
 from rich.console import Console
 from rich.table import Table
 
+from round_support import stand_ins
 from round_support.counts import summarize_counts
 from round_support.errors import BenchmarkError
 from round_support.records import Record, Run
@@ -140,6 +141,7 @@ def summarize_round(run: Run, round_number: int) -> Record:
         "whole_round": finished_at - started_at,
         **_summarize_usage(run, started_at, finished_at),
         **summarize_counts(run, round_number),
+        **stand_ins.summarize_stand_ins(run, round_number),
         "stages": report["timings"],
         "kills": [
             kill | {"seconds_after_close": kill["time"] - closed_at}
@@ -161,11 +163,17 @@ def print_summary(rounds: list[Record]) -> None:
         cells = [f"{v:.2f}" if isinstance(v, float) else "-" if v is None else v for v in values]
         table.add_row(label, *map(str, cells))
 
-    for key, label in _LABELS.items():
+    has_overdue = any("overdue_count" in figures for figures in rounds)
+    for key, label in (_LABELS | (stand_ins.LABELS if has_overdue else {})).items():
         add_row(label, [figures.get(key) for figures in rounds])
     for stage in dict.fromkeys(stage for figures in rounds for stage in figures["stages"]):
         add_row(f"Server stage {stage} (s)", [figures["stages"].get(stage) for figures in rounds])
     Console(width=50 + 10 * len(rounds), markup=False).print(table)
+    for figures in rounds:
+        if counts := figures.get("missing_counts"):
+            print(
+                f"Overdue members without a stand-in in round {figures['round_number']}: {counts}"
+            )
     for kill in (kill for figures in rounds for kill in figures["kills"]):
         print(
             f"Killed {kill['server']}{' (coordinator)' if kill['is_coordinator'] else ''} "

@@ -21,6 +21,7 @@ from layerfair.aggregation.passes.rounding import solve_correction
 from layerfair.tensors import Weights
 from round_support.errors import BenchmarkError
 from round_support.records import Record, Run
+from round_support.stand_ins import get_update_path
 from round_support.workload import Block, Update, Workload
 
 Vector = NDArray[np.float64]
@@ -43,6 +44,10 @@ def _compute_block_maxima(values: NDArray) -> NDArray:
     """Return for each value the largest magnitude among its 64."""
     maxima = np.maximum.reduceat(np.abs(values), np.arange(0, len(values), 64))
     return maxima.repeat(64)[: len(values)]
+
+
+def _flatten_tensors(weights: Weights) -> Weights:
+    return {name: array.ravel() for name, array in weights.items()}
 
 
 def _get_max_code(encoding: str, layer_size: int) -> int | None:
@@ -131,7 +136,7 @@ def _combine_rows(
     The products are indexed by [layer, decoded or unrounded, with `step` or itself, live row].
     """
     shared_vector = np.frombuffer(mmap.mmap(-1, 8 * workload.parameter_count), np.float64)
-    combined = list(workload.split_layers(shared_vector).values())
+    combined = list(_flatten_tensors(workload.split_layers(shared_vector)).values())
 
     def combine_block(block: Block) -> Vector:
         matrix, columns = _build_matrix(workload, rows, block), slice(block.start, block.stop)
@@ -160,10 +165,14 @@ class Replay:
         self._state = aggregation.AggregatorState()
         self._stored: dict[str | None, _Row] = {}
 
-    def check_round(self, report: Record, base: Weights, published: Weights) -> Record:
+    def check_round(
+        self, report: Record, base: Weights, published: Weights, stand_in: Weights | None = None
+    ) -> Record:
+        """All tensors are flat. `stand_in` is the decoded stand-in update that `report` lists."""
         workload, version = self.workload, self._state.version + 1
+        names = ("updates", "evaluations", "stand_in", "similar_member_ids")
         inputs = TypeAdapter(aggregation.RoundInputs).validate_python(
-            {name: report[name] for name in ("updates", "evaluations")}
+            {name: report[name] for name in names if name in report}
         )
         plan = aggregation.plan_round(self.settings, self._state, inputs)
         if plan.rejections:
@@ -174,7 +183,11 @@ class Replay:
             live[update["member_id"]] = _Row(
                 workload.build_update(index, version), update["encoding"]
             )
-        rows = [(live if row.kind == "live" else self._stored)[row.member_id] for row in plan.rows]
+        sources = {"live": live}
+        if stand_in:
+            arrays = [stand_in[name] for name in workload.tensor_names]
+            sources["stand_in"] = {None: _Row(arrays, "float32")}
+        rows = [sources.get(row.kind, self._stored)[row.member_id] for row in plan.rows]
         grams = _compute_grams(workload, rows)
         outcome, coefficients, active_fraction = self._solve_round(report, plan, grams)
         step = [published[name].astype(np.float64) - base[name] for name in workload.tensor_names]
@@ -199,6 +212,7 @@ class Replay:
         return {
             "version": version,
             "history_count": len({row.member_id for row in plan.rows} - {None, *live}),
+            "represented_count": len(plan.stand_in.member_ids) if plan.stand_in else 0,
             "active_fraction": active_fraction,
             "error_ratio": max(errors),
             "min_cosine": cosines[:, 0].min(),
@@ -279,13 +293,16 @@ def check_conflicts(name: str, step: Vector, weights: NDArray, min_cosine: float
 def verify_run(run: Run, strategy: Any, model_directory: Path) -> Iterator[Record]:
     """Yield a result for each round, or raise BenchmarkError."""
     replay = Replay(run.workload, aggregation.AggregationSettings(strategy=strategy))
-    base = run.workload.generate_initial_weights()
+    base = _flatten_tensors(run.workload.generate_initial_weights())
     with threadpool_limits(1):
         for version in range(1, run.workload.round_count + 1):
             report = run.get_record("report", version)
             content = (model_directory / f"{version}.safetensors").read_bytes()
             if hashlib.sha256(content).hexdigest() != report["digest"]:
                 raise BenchmarkError(f"the file of version {version} lacks its report's digest")
-            published = load(content)
-            yield replay.check_round(report, base, published)
+            published, stand_in = _flatten_tensors(load(content)), None
+            if summary := report.get("stand_in"):
+                path = get_update_path(model_directory, summary["base_version"])
+                stand_in = _flatten_tensors(load(path.read_bytes()))
+            yield replay.check_round(report, base, published, stand_in)
             base = published

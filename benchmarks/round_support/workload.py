@@ -1,5 +1,6 @@
 """The benchmark's model, attendance and updates, each a function of the seed."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
@@ -12,6 +13,7 @@ from layerfair import Evaluation
 from layerfair.client.buffers import allocate_buffer
 from layerfair.cluster.member_list import generate_member_ids
 from layerfair.tensors import Weights
+from layerfair.tensors.reference_file import Reference, build_reference
 from round_support.errors import BenchmarkError
 
 BLOCK_SIZE = 32768
@@ -31,6 +33,10 @@ _DEGREES_OF_FREEDOM = 4
 _SCALE_RUN_LENGTH = 512
 # Independent random streams.
 _POOLS, _LAYOUT, _WEIGHTS, _MEMBERS, _UPDATES, _EVALUATIONS, _ARRIVALS, _FACTORS, _PAIRS = range(9)
+_ROWS, _REGIONS, _SHIFTS = range(9, 12)
+# With stand-ins. The members of round 1 are overdue once they have missed rounds 2 to 4.
+FIRST_STAND_IN_ROUND = 5
+_MAX_INPUT_COUNT, _OUTPUT_COUNT, _REGION_SIZE = 500, 2, 10
 
 
 @dataclass(frozen=True)
@@ -83,6 +89,9 @@ class Workload:
     # The period over which each round's uploads start. The last value applies to later rounds too.
     arrival_seconds: tuple[float, ...] = (0.0,)
     seed: int = 0
+    # The model is an MLP with a program, and overrides `layer_sizes`. Members send references.
+    # The live ones rotate until all have attended, which overrides `attendance`.
+    has_stand_ins: bool = False
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "arrival_seconds", tuple(np.ravel(self.arrival_seconds).tolist()))
@@ -90,15 +99,46 @@ class Workload:
             raise BenchmarkError(
                 f"live_count is {self.live_count}; expected 1 to member_count={self.member_count}"
             )
+        if self.has_stand_ins:
+            self._check_stand_ins()
+            object.__setattr__(self, "parameter_count", sum(self.sizes))
         if min(self.sizes) < 1:
             raise BenchmarkError(f"parameter_count={self.parameter_count} leaves a layer empty")
+
+    def _check_stand_ins(self) -> None:
+        if (
+            self.live_count == self.member_count
+            or self.round_count < FIRST_STAND_IN_ROUND
+            or self.layer_count < 3
+        ):
+            raise BenchmarkError(
+                f"--stand-ins requires --live below --members, at least {FIRST_STAND_IN_ROUND} "
+                f"--rounds and at least 3 --layers, received {self}"
+            )
 
     def _create_generator(self, *key: int) -> np.random.Generator:
         return np.random.default_rng((self.seed, *key))
 
     @cached_property
+    def shapes(self) -> list[tuple[int, ...]]:
+        """With stand-ins, the hidden width is that which comes closest to `parameter_count`."""
+        if not self.has_stand_ins:
+            return [(size,) for size in self.sizes]
+
+        def list_shapes(width: int) -> list[tuple[int, ...]]:
+            blocks = [(width, width)] * (self.layer_count - 2)
+            return [(width, min(width, _MAX_INPUT_COUNT)), *blocks, (_OUTPUT_COUNT, width)]
+
+        return min(
+            map(list_shapes, range(1, math.isqrt(self.parameter_count) + 1)),
+            key=lambda shapes: abs(sum(map(math.prod, shapes)) - self.parameter_count),
+        )
+
+    @cached_property
     def sizes(self) -> list[int]:
         """With "uneven", the first layer holds 40% and the others vary by a factor of 30."""
+        if self.has_stand_ins:
+            return list(map(math.prod, self.shapes))
         if self.layer_sizes == "even":
             shares = np.ones(self.layer_count)
         elif self.layer_sizes == "uneven":
@@ -139,7 +179,7 @@ class Workload:
 
     def split_layers(self, vector: NDArray) -> Weights:
         """Return views of the flat `vector`, by tensor name."""
-        views = np.split(vector, np.cumsum(self.sizes)[:-1])
+        views = map(np.reshape, np.split(vector, np.cumsum(self.sizes)[:-1]), self.shapes)
         return dict(zip(self.tensor_names, views, strict=True))
 
     def generate_initial_weights(self) -> Weights:
@@ -150,6 +190,8 @@ class Workload:
     def list_live_indices(self, round_number: int) -> list[int]:
         """Rotate through the members, so that the absent ones have history as early as possible."""
         rotation = min(round_number, 2) if self.attendance == "fixed" else round_number
+        if self.has_stand_ins:
+            rotation = min(round_number, math.ceil(self.member_count / self.live_count))
         first_index = (rotation - 1) * self.live_count
         return [(first_index + offset) % self.member_count for offset in range(self.live_count)]
 
@@ -177,10 +219,26 @@ class Workload:
     def generate_delta(self, member_index: int, round_number: int) -> Weights:
         update = self.build_update(member_index, round_number)
         delta = self.split_layers(allocate_buffer(4 * self.parameter_count).view(np.float32))
-        arrays = list(delta.values())
+        arrays = [array.ravel() for array in delta.values()]
         for block in self.blocks:
             update.fill_block(block, arrays[block.layer_index][block.start : block.stop])
         return delta
+
+    @cached_property
+    def _base_quantiles(self) -> NDArray[np.float32]:
+        shape = (1000, self.shapes[0][1])
+        rows = self._create_generator(_ROWS).standard_normal(shape, np.float32)
+        return build_reference({"0": rows}, "logits").quantiles["0"]
+
+    def generate_reference(self, member_index: int) -> Reference:
+        """Members form regions with distinct inputs. All of a region attend the same rounds."""
+        rounds = range(1, self.round_count + 1)
+        attendance = [int(member_index in self.list_live_indices(number)) for number in rounds]
+        region = self._create_generator(_REGIONS, member_index // _REGION_SIZE, *attendance)
+        column_count = self._base_quantiles.shape[1]
+        shift = region.normal(0, 1, column_count)
+        shift += self._create_generator(_SHIFTS, member_index).normal(0, 0.05, column_count)
+        return Reference({"0": (self._base_quantiles + shift).astype(np.float32)}, "logits")
 
     def generate_evaluation(self, member_index: int, version: int) -> Evaluation:
         noise = self._create_generator(_EVALUATIONS, member_index, version).lognormal(0, 0.03)

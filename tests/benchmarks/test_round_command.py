@@ -7,7 +7,7 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 
-from safetensors.numpy import load_file
+from safetensors.numpy import load_file, save_file
 from support.cluster import start_cluster, wait_until
 
 SCRIPT_PATH = Path(__file__).parents[2] / "benchmarks" / "round.py"
@@ -136,6 +136,21 @@ def test_shards_and_monitors_run_against_an_existing_deployment(tmp_path):
         "verify", "--directory", tmp_path, "--strategy", "min-norm", expected_exit_code=1
     )
     assert "version 1 differs" in wrong_strategy
+
+
+def test_stand_in_row_is_timed_and_verified(tmp_path):
+    options = ("--rounds", 5, "--stand-ins", "--await-stand-in", 5, "--directory", tmp_path)
+    json_path = tmp_path / "figures.json"
+    output = run_script("local", "--servers", 1, *WORKLOAD, *options, "--json", json_path)
+    assert "Version 5 matches the float64 reference: 2 members in history, a stand-in" in output
+    *earlier, last = json.loads(json_path.read_text())["rounds"]
+    assert not any("overdue_count" in figures for figures in earlier)
+    assert (last["overdue_count"], last["represented_count"], last["stand_in_age"]) == (2, 2, 0)
+    assert min(last["publish_to_stand_in"], last["stand_in_cpu"], last["worker_memory_gb"]) > 0
+    path = tmp_path / "stand-in-4.safetensors"
+    save_file({name: -array for name, array in load_file(path).items()}, path)
+    output = run_script("verify", "--directory", tmp_path, expected_exit_code=1)
+    assert "version 5 differs" in output
 
 
 def test_network_probe():
