@@ -7,17 +7,15 @@ Nothing here is agreed state: any coordinator may resume a session, and losing a
 
 import asyncio
 import itertools
-import time
 from collections import defaultdict
 from collections.abc import Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NoReturn
 
 import numpy as np
 import safetensors.numpy
 
-from layerfair._support.concurrency import gather_or_cancel, get_first_result, sleep_until_tick
+from layerfair._support.concurrency import gather_or_cancel, get_first_result
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation import partition_layers
 from layerfair.aggregation.packed_matrix import Entries
@@ -30,20 +28,14 @@ from layerfair.compute.growing_gram import GrowingGram, count_new_entries, sum_e
 from layerfair.compute.messages import GramSession
 from layerfair.compute.row_objects import get_tile_layout, split_row_blocks
 from layerfair.compute.saved_sketches import SketchSlots, delete_sketches
-from layerfair.compute.tile_fetching import list_holders, save_absent_tiles
+from layerfair.compute.substitute_tiles import SubstituteFetcher
 from layerfair.compute.worker import WorkerPool
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerClient
-from layerfair.rpc.timing import HEARTBEAT_SECONDS
 from layerfair.tensors import ModelSchema
 
 # With more bytes in a tile of the kept rows, tasks divide the rows as well as the tiles.
 _MAX_BLOCK_BYTES = 20 << 20
-# Running tasks cannot be cancelled, so they are short: those of a failed job delay the next job.
-_FETCH_TASK_BYTES = 12 << 20
-# Passes are frequent when the close is near. At other times, the server may return before it.
-_PREFETCH_WINDOW_SECONDS = 30.0
-_PREFETCH_POLL_SECONDS = HEARTBEAT_SECONDS / 4
 # Summing fewer entries a layer holds the GIL most of the time.
 _MIN_THREADED_ENTRY_COUNT = 100_000
 # A solve holds the free variables' matrix and its factor, of up to half the rows, in float64.
@@ -87,10 +79,7 @@ class GramService:
         self._state: _SessionState | None = None
         self._export_lock = asyncio.Lock()
         self._sketch_slots: dict[str, int] = {}
-        # The tile indexes and rows of the latest fetch. A pass fetches whatever is absent anyway.
-        self._fetched: tuple[Sequence[int], set[str]] = ((), set())
-        self._prefetch: asyncio.Task[None] | None = None
-        self._prefetch_deadline = 0.0
+        self._substitutes = SubstituteFetcher(schema, server_index, control.table, pool)
 
     async def resume_session(self, session: GramSession) -> bytes:
         """Keep the matrices that `session` can use. Earlier sessions' requests fail from now on."""
@@ -113,11 +102,10 @@ class GramService:
         state = self._get_state(request.session)
         state.request, state.partials = request, {}
         state.is_reduced.clear()
-        self._cancel_prefetch()
         state.partials = await get_first_result(
             [self._compute_new_rows(request), state.raise_when_replaced()]
         )
-        self._start_prefetch(request)
+        self._substitutes.watch_owners(request.row_ids, request.owner_indexes)
         return b""
 
     def is_using_saved_tiles(self) -> bool:
@@ -126,19 +114,9 @@ class GramService:
         return request is not None and len(request.owner_indexes) < self._layout.server_count
 
     def cancel_tasks(self) -> None:
-        self._cancel_prefetch()
+        self._substitutes.cancel_tasks()
         if self._state:
             self._state.copies.cancel_updates()
-
-    def _start_prefetch(self, request: messages.GramRequest) -> None:
-        self._prefetch_deadline = time.monotonic() + _PREFETCH_WINDOW_SECONDS
-        if not self._prefetch or self._prefetch.done():
-            self._prefetch = asyncio.create_task(self._prefetch_after_failure(request))
-
-    def _cancel_prefetch(self) -> None:
-        if self._prefetch:
-            self._prefetch.cancel()
-            self._prefetch = None
 
     async def get_partials(self, request: messages.PartialsRequest) -> bytes:
         partials = self._get_state(request.session).partials
@@ -218,8 +196,8 @@ class GramService:
 
     async def _compute_new_rows(self, request: messages.GramRequest) -> dict[int, Entries]:
         share = assign_chunks(self._layout, request.owner_indexes)[self._server_index]
-        await self._fetch_substitutes(request.row_ids, share.substitute)
-        self._start_prefetch(request)
+        await self._substitutes.fetch_rows(request.row_ids, request.owner_indexes)
+        self._substitutes.watch_owners(request.row_ids, request.owner_indexes)
         kept_count, pool = len(request.kept_indexes), self._pool
         kept_ids, new_ids = request.row_ids[:kept_count], request.row_ids[kept_count:]
         if not new_ids:
@@ -249,44 +227,6 @@ class GramService:
                 partials[index] = total.astype(np.result_type(total, part), copy=False)
                 partials[index][rows.start * len(new_ids) :][: len(part)] += part
         return partials
-
-    async def _prefetch_after_failure(self, request: messages.GramRequest) -> None:
-        """If an owner fails soon, fetch the tiles that the next attempt will need from now on.
-
-        That attempt may first have to wait for an election. A further failure changes the tiles.
-        """
-        table, owners = self._control.table, request.owner_indexes
-
-        async def wait_for_failure() -> None:
-            while all(map(table.is_up, owners)) and time.monotonic() < self._prefetch_deadline:
-                await sleep_until_tick(_PREFETCH_POLL_SECONDS)
-
-        async def fetch_share() -> None:
-            share = assign_chunks(self._layout, owners)[self._server_index]
-            with suppress(UnavailableError, OSError):
-                await self._fetch_substitutes(request.row_ids, share.substitute)
-            await wait_for_failure()
-
-        await wait_for_failure()
-        while table.majority_count <= len(up := tuple(filter(table.is_up, owners))) < len(owners):
-            owners, self._prefetch_deadline = up, time.monotonic() + _PREFETCH_WINDOW_SECONDS
-            await get_first_result([fetch_share(), wait_for_failure()])
-
-    async def _fetch_substitutes(self, row_ids: Sequence[str], tile_indexes: Sequence[int]) -> None:
-        """Fetch the tiles of absent servers, for the rows that no earlier pass has fetched."""
-        fetched_ids = self._fetched[1] if self._fetched[0] == tile_indexes else set()
-        if new_ids := [row_id for row_id in row_ids if tile_indexes and row_id not in fetched_ids]:
-            holders, unresponsive = await self._pool.run(list_holders, new_ids)
-            data_count = self._layout.data_count
-            fragment_count = data_count * len({index // data_count for index in tile_indexes})
-            blocks = split_row_blocks(
-                self._schema, new_ids, _FETCH_TASK_BYTES // fragment_count + 1
-            )
-            await gather_or_cancel(
-                self._pool.run(save_absent_tiles, block_holders, unresponsive, tile_indexes)
-                for block_holders in ({key: holders[key] for key in new_ids[b]} for b in blocks)
-            )
-        self._fetched = tile_indexes, set(row_ids)
 
     async def _run_solves(
         self, state: _SessionState, solves: Sequence[tuple[Sequence[int], MeasuredStep | None]]

@@ -1,0 +1,142 @@
+"""Decide when one server fetches the tiles that it computes in place of absent servers.
+
+This only saves time: `TileLoader` fetches whatever is absent. Measurements: journal/lost-site.md.
+"""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import cached_property
+
+from layerfair._support.concurrency import gather_or_cancel, sleep_until_tick
+from layerfair.compute.assignment import assign_chunks
+from layerfair.compute.row_objects import get_tile_layout, split_row_blocks
+from layerfair.compute.tile_fetching import list_holders, save_absent_tiles
+from layerfair.compute.worker import WorkerPool
+from layerfair.errors import UnavailableError
+from layerfair.rpc import PeerTable
+from layerfair.rpc.timing import HEARTBEAT_SECONDS
+from layerfair.tensors import ModelSchema
+
+# Running tasks cannot be cancelled, so they are short: those of a failed job delay the next job.
+_FETCH_TASK_BYTES = 12 << 20
+# Passes are frequent when the close is near. At other times, the server may return before it.
+_PREFETCH_WINDOW_SECONDS = 30.0
+_PREFETCH_POLL_SECONDS = HEARTBEAT_SECONDS / 4
+# Bounds the memory of a long outage. A forgotten row is only checked again.
+_MAX_FETCHED_ROW_COUNT = 50_000
+
+
+@dataclass
+class _Substitutes:
+    """The tiles of one set of owners, and the progress of fetching them."""
+
+    tile_indexes: Sequence[int] = ()
+    fetched_ids: set[str] = field(default_factory=set)
+    prefetching_ids: set[str] = field(default_factory=set)
+    """The rows that the prefetch has yet to fetch."""
+    has_progressed: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def notify_waiters(self) -> None:
+        self.has_progressed.set()
+        self.has_progressed.clear()
+
+
+class SubstituteFetcher:
+    def __init__(
+        self, schema: ModelSchema, server_index: int, table: PeerTable, pool: WorkerPool
+    ) -> None:
+        self._schema = schema
+        self._server_index = server_index
+        self._table = table
+        self._pool = pool
+        self._layout = get_tile_layout(schema, table.server_count)
+        self._substitutes = _Substitutes()
+        self._watch: asyncio.Task[None] | None = None
+        self._prefetch: asyncio.Task[None] | None = None
+
+    @cached_property
+    def _task_slots(self) -> asyncio.Semaphore:
+        """The pool's queue is first in, first out, so a stage's tasks wait for this many."""
+        return asyncio.Semaphore(self._pool.worker_count)
+
+    async def fetch_rows(self, row_ids: Sequence[str], owner_indexes: tuple[int, ...]) -> None:
+        """Return once these rows' tiles are saved. A prefetch continues with its other rows."""
+        _cancel_task(self._watch)
+        substitutes = self._select_substitutes(owner_indexes)
+        while not substitutes.prefetching_ids.isdisjoint(row_ids):
+            await substitutes.has_progressed.wait()
+        await self._fetch_new_rows(substitutes, row_ids)
+
+    def watch_owners(self, row_ids: Sequence[str], owner_indexes: tuple[int, ...]) -> None:
+        """If an owner fails soon, fetch the tiles that the next attempt will need from then on.
+
+        That attempt may first have to wait for an election. A further failure changes the tiles.
+        """
+        _cancel_task(self._watch)
+        self._watch = asyncio.create_task(self._prefetch_after_failures(row_ids, owner_indexes))
+
+    def cancel_tasks(self) -> None:
+        _cancel_task(self._watch)
+        _cancel_task(self._prefetch)
+
+    def _select_substitutes(self, owner_indexes: tuple[int, ...]) -> _Substitutes:
+        tile_indexes = assign_chunks(self._layout, owner_indexes)[self._server_index].substitute
+        if tile_indexes != self._substitutes.tile_indexes:
+            _cancel_task(self._prefetch)
+            self._substitutes = _Substitutes(tile_indexes)
+        return self._substitutes
+
+    async def _prefetch_after_failures(
+        self, row_ids: Sequence[str], owner_indexes: tuple[int, ...]
+    ) -> None:
+        table, deadline = self._table, time.monotonic() + _PREFETCH_WINDOW_SECONDS
+        while time.monotonic() < deadline:
+            up_indexes = tuple(filter(table.is_up, owner_indexes))
+            if len(up_indexes) < table.majority_count:
+                _cancel_task(self._prefetch)
+                return
+            if up_indexes != owner_indexes:
+                owner_indexes, deadline = up_indexes, time.monotonic() + _PREFETCH_WINDOW_SECONDS
+                substitutes = self._select_substitutes(owner_indexes)
+                if not substitutes.prefetching_ids:
+                    self._prefetch = asyncio.create_task(self._prefetch_rows(substitutes, row_ids))
+            await sleep_until_tick(_PREFETCH_POLL_SECONDS)
+
+    async def _prefetch_rows(self, substitutes: _Substitutes, row_ids: Sequence[str]) -> None:
+        substitutes.prefetching_ids = set(row_ids) - substitutes.fetched_ids
+        try:
+            with suppress(UnavailableError, OSError):  # The next pass tries again, and reports it.
+                await self._fetch_new_rows(substitutes, row_ids)
+        finally:
+            substitutes.prefetching_ids.clear()
+            substitutes.notify_waiters()
+
+    async def _fetch_new_rows(self, substitutes: _Substitutes, row_ids: Sequence[str]) -> None:
+        """Fetch the rows in their order, which is the order in which passes need them."""
+        tile_indexes, fetched_ids = substitutes.tile_indexes, substitutes.fetched_ids
+        if not (new_ids := [key for key in row_ids if tile_indexes and key not in fetched_ids]):
+            return
+        if len(fetched_ids) > _MAX_FETCHED_ROW_COUNT:
+            fetched_ids.intersection_update(row_ids)
+        holders, unresponsive = await self._pool.run(list_holders, new_ids)
+
+        async def fetch_block(block: slice) -> None:
+            block_holders = {key: holders[key] for key in new_ids[block]}
+            async with self._task_slots:
+                await self._pool.run(save_absent_tiles, block_holders, unresponsive, tile_indexes)
+            fetched_ids.update(block_holders)
+            substitutes.prefetching_ids.difference_update(block_holders)
+            substitutes.notify_waiters()
+
+        data_count = self._layout.data_count
+        fragment_count = data_count * len({index // data_count for index in tile_indexes})
+        blocks = split_row_blocks(self._schema, new_ids, _FETCH_TASK_BYTES // fragment_count + 1)
+        await gather_or_cancel(map(fetch_block, blocks))
+
+
+def _cancel_task(task: asyncio.Task[None] | None) -> None:
+    if task:
+        task.cancel()
