@@ -6,7 +6,7 @@ from pyeclib.ec_iface import ECDriver
 
 from layerfair.storage.codec import encode_stripes, recover_fragments, unwrap_record
 from layerfair.storage.layout import CODEC_HEADER_BYTES, MAX_CHUNK_BYTES, get_layout
-from layerfair.storage.placement import is_durable, plan_placement
+from layerfair.storage.placement import get_shard_index_limit, is_durable, plan_placement
 
 
 def encode_object(content, server_count, shard_indexes):
@@ -102,6 +102,7 @@ def test_placement_is_durable_as_servers_fail_one_by_one(server_count):
             placement = plan_placement(servers, server_count, previous, generator.randrange(15))
             assert survives_any_minority(placement, server_count)
             assert is_durable(placement, server_count)
+            assert max(map(max, placement.values())) < get_shard_index_limit(server_count)
             assert all(previous.get(index, set()) <= placement[index] for index in servers)
         stored = placement
         servers.remove(generator.choice(servers))

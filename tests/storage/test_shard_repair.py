@@ -13,7 +13,12 @@ from support.volumes import mount_memory_directory, mount_volume
 
 from layerfair import Client, Evaluation
 from layerfair.config import Limits
-from layerfair.storage.placement import is_durable, plan_extra_shards, plan_placement
+from layerfair.storage.placement import (
+    get_shard_index_limit,
+    is_durable,
+    plan_extra_shards,
+    plan_placement,
+)
 
 VALUE_COUNT = 3_000_000
 
@@ -72,6 +77,7 @@ def test_concurrent_repairs_restore_durability_after_any_degraded_write(server_c
                 )
                 placement[index] = frozenset([index, *extras])
             assert is_durable(placement, server_count)
+            assert max(map(max, placement.values())) < get_shard_index_limit(server_count)
 
 
 @pytest.mark.parametrize("server_count", [3, 5])

@@ -27,8 +27,8 @@ class ShardQuery:
 
 
 def answer_query(store: ShardStore, query: ShardQuery) -> dict[str, list[int]]:
-    shards = store.list_intact_shards() if query.is_intact_required else store.list_shards()
-    return {object_id: shards[object_id] for object_id in query.object_ids if object_id in shards}
+    list_shards = store.list_intact_shards if query.is_intact_required else store.list_shards
+    return list_shards(query.object_ids)
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,14 @@ from layerfair._support.quorum import get_majority_count, get_minority_count
 Placement = Mapping[int, frozenset[int]]
 
 
+def get_shard_index_limit(server_count: int) -> int:
+    """Return an upper bound of shard indexes.
+
+    No plan gives a server more than k shards, and each takes the lowest unused indexes.
+    """
+    return server_count * (1 + get_majority_count(server_count))
+
+
 def is_durable(placement: Placement, server_count: int) -> bool:
     """Check the durability invariant by enumeration, independently of `plan_placement`."""
     return _survives_any_minority(frozenset(placement.items()), server_count)

@@ -19,6 +19,7 @@ from layerfair._support.files import sync_path
 from layerfair._support.memory import measure_unused_memory_share
 from layerfair.storage.codec import Buffer, unwrap_record
 from layerfair.storage.layout import Layout, ObjectReference
+from layerfair.storage.placement import get_shard_index_limit
 from layerfair.storage.spare_files import SpareFiles
 
 logger = logging.getLogger(__name__)
@@ -30,6 +31,8 @@ REPAIR_WRITER_PREFIX = "repair-"
 # Reading a shorter gap between records takes less time than another request to the disk.
 _MAX_GAP_BYTES = 128 * 1024
 _MIN_UNUSED_MEMORY_SHARE = 1 / 3
+# Listing this much of a directory, which is several entries, takes as long as one lookup.
+_DIRECTORY_BYTES_PER_LOOKUP = 512
 
 ShardId = tuple[str, int]
 """An object ID and a shard index."""
@@ -273,14 +276,26 @@ class ShardStore:
         """Return timestamps that change when a file is created, renamed or deleted."""
         return [path.stat().st_ctime_ns for path in (self._sealed, self._incoming, self._damaged)]
 
-    def list_shards(self) -> dict[str, list[int]]:
-        return _group_by_object(os.listdir(self._sealed))
+    def list_shards(self, object_ids: Collection[str] | None = None) -> dict[str, list[int]]:
+        """List the shards of `object_ids`, or of all objects."""
+        return _group_by_object(self._find_names(self._sealed, object_ids))
 
-    def list_intact_shards(self) -> dict[str, list[int]]:
+    def list_intact_shards(self, object_ids: Collection[str] | None = None) -> dict[str, list[int]]:
         """List only shards that are durable and not known to be damaged."""
-        names = set(os.listdir(self._sealed)) - set(os.listdir(self._damaged))
+        names = set(self._find_names(self._sealed, object_ids)) - set(os.listdir(self._damaged))
         sync_path(self._sealed)
         return _group_by_object(names)
+
+    def _find_names(self, directory: Path, object_ids: Collection[str] | None) -> list[str]:
+        """Look up each possible name if that takes less time than listing the directory."""
+        if object_ids is None:
+            return os.listdir(directory)
+        indexes = range(get_shard_index_limit(self._server_count))
+        if len(object_ids) * len(indexes) * _DIRECTORY_BYTES_PER_LOOKUP > directory.stat().st_size:
+            required_ids = set(object_ids)
+            return [n for n in os.listdir(directory) if n.partition(".")[0] in required_ids]
+        names = (f"{object_id}.{index}" for object_id in set(object_ids) for index in indexes)
+        return [name for name in names if _is_present(f"{directory}/{name}")]
 
     def list_damaged_shards(self) -> set[ShardId]:
         return flatten_shards(_group_by_object(os.listdir(self._damaged)))
@@ -398,6 +413,15 @@ def _write_records(descriptor: int, layout: Layout, write: ShardWrite, records: 
             raise OSError(
                 errno.ENOSPC, f"a shard of {write.reference.object_id} was written only partially"
             )
+
+
+def _is_present(path: str) -> bool:
+    """Unlike `os.path.exists`, raise the errors of a failing disk."""
+    try:
+        os.stat(path)
+    except FileNotFoundError:
+        return False
+    return True
 
 
 def _group_by_object(names: Iterable[str]) -> dict[str, list[int]]:
