@@ -27,8 +27,11 @@ from layerfair.compute import messages
 from layerfair.compute.assembly import get_step_file_size
 from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.gram_service import GramService
+from layerfair.compute.job_order import JobEpoch
 from layerfair.compute.kernel_loading import load_kernels
+from layerfair.compute.messages import CombineRequest
 from layerfair.compute.model_service import ModelService
+from layerfair.compute.pass_service import PassService
 from layerfair.compute.row_objects import create_row_reference, get_row_size, get_tile_layout
 from layerfair.compute.step_driver import solve_round
 from layerfair.compute.worker import Worker
@@ -49,11 +52,12 @@ class Server:
     """Replaces `RoundJob` and `WorkerPool`. Messages are encoded as on the network."""
 
     server_indexes = owner_indexes = (0,)
+    epoch, timeout_factor = JobEpoch(0, 0), 1000  # No heartbeats list the running stages.
 
     def __init__(self, directory, workload, worker_count):
         self.worker_count, self.task_count = worker_count, 2 * worker_count
         self.seconds, self.counts, self.timings, self.job_id = Counter(), Counter(), {}, ""
-        self.control = SimpleNamespace(table=PeerTable(1))
+        self.control = SimpleNamespace(table=PeerTable(1), server_index=0, request=self.request)
         self.scratch, self.store = Scratch(directory), ShardStore(directory, 1)
         self.scratch.reset()
         self.store.prepare()
@@ -68,13 +72,14 @@ class Server:
         self.schema, self.grams = schema, GramMemory(schema)
         grams = GramService(schema, 0, self.control, self)
         models = ModelService(schema, network, self.scratch, self)
+        passes = PassService(schema, self.scratch, self.control, self, grams, models)
         self.handlers = {
             messages.RESUME_PATH: grams.resume_session,
             messages.GRAM_PATH: grams.compute_partials,
             messages.REDUCE_PATH: grams.reduce_partials,
-            messages.SOLVE_PATH: grams.solve_layers,
-            messages.COMBINE_PATH: models.combine_rows,
-            messages.REPLAN_PATH: grams.replan_steps,
+            messages.SOLVE_PATH: passes.solve_layers,
+            messages.COMBINE_PATH: passes.combine_rows,
+            messages.READY_PATH: passes.wait_for_worker,
             messages.ASSEMBLE_PATH: models.assemble_model,
         }
         self._lock = asyncio.Lock()
@@ -94,8 +99,17 @@ class Server:
 
     async def run_stage(self, path, request):
         request = request[0] if isinstance(request, dict) else request
-        with self.measure_cpu(f"stage {path.rpartition('/')[2]}"):
-            return [await self.handlers[path](decode_json(type(request), encode_json(request)))]
+        started_at, stage = time.monotonic(), path.rpartition("/")[2]
+        with self.measure_cpu(f"stage {stage}"):
+            response = await self.handlers[path](decode_json(type(request), encode_json(request)))
+        self.timings[stage] = time.monotonic() - started_at
+        return [response]
+
+    async def request(self, server_index, path, body, *options):
+        """Answer a request that the server sends to itself, as the owner of all layers."""
+        request_type = messages.JobRequest if path == messages.READY_PATH else CombineRequest
+        with self.measure_cpu(f"request {path.rpartition('/')[2]}"):
+            return await self.handlers[path](decode_json(request_type, body))
 
     def store_update(self, workload, member_index):
         """Return the row's ID. A row that an earlier run left in the directory is reused."""

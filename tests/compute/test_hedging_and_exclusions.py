@@ -10,7 +10,14 @@ from layerfair.compute.assembly import PayloadSource, _fetch_payloads
 from layerfair.compute.driver import RoundJob, StageError
 from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.job_order import JobEpoch
-from layerfair.compute.messages import GRAM_PATH, SOURCE_FAILED_STATUS, SOURCE_TIMEOUT_STATUS
+from layerfair.compute.messages import (
+    COMBINE_PATH,
+    GRAM_PATH,
+    OBJECT_LOST_STATUS,
+    SOLVE_PATH,
+    SOURCE_FAILED_STATUS,
+    SOURCE_TIMEOUT_STATUS,
+)
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.errors import UnavailableError
 from layerfair.protocol.status import ServerProblem
@@ -169,6 +176,39 @@ async def test_three_attempts_find_every_cause_of_refused_fetches(
 def test_source_that_times_out_is_excluded_at_once(attempts):
     attempts.record_failure(create_fetch_failure(0, 2, SOURCE_TIMEOUT_STATUS), 0)
     assert list_excluded(attempts) == [2]
+
+
+async def create_pass_failure(owner_index, errors):
+    """Return the coordinator's error after the owner of a layer got `errors` in a pass."""
+
+    async def request_pass(_):
+        raise StageError(COMBINE_PATH, owner_index, errors)
+
+    response = await _report_failures(None, request_pass)
+    error = PeerError(owner_index, "refused", response.status, response.text)
+    return StageError(SOLVE_PATH, COORDINATOR, {owner_index: error})
+
+
+@pytest.mark.parametrize("slow_index", [0, 2])
+async def test_server_whose_pass_times_out_is_excluded_at_once(attempts, slow_index):
+    failure = await create_pass_failure(0, {slow_index: HedgeTimeoutError(slow_index, "")})
+    attempts.record_failure(failure, 0)
+    assert (list_excluded(attempts), attempts.timeout_factor) == ([slow_index], 2)
+
+
+async def test_coordinator_whose_pass_times_out_resigns(attempts):
+    failure = await create_pass_failure(0, {COORDINATOR: HedgeTimeoutError(COORDINATOR, "")})
+    attempts.record_failure(failure, 0)
+    assert not assign_coordinator_roles(attempts, 0).can_coordinate
+
+
+async def test_lost_object_and_failed_source_of_a_pass_reach_the_coordinator():
+    errors = {
+        1: PeerError(1, "refused", OBJECT_LOST_STATUS, "update-1"),
+        2: PeerError(2, "refused", SOURCE_FAILED_STATUS, "3 refused"),
+    }
+    failure = await create_pass_failure(0, errors)
+    assert (failure.lost_object_ids, failure.failed_links) == ({"update-1"}, {(0, 1), (2, 3)})
 
 
 def test_server_that_cannot_fetch_from_any_source_is_excluded(attempts):

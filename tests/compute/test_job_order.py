@@ -17,10 +17,10 @@ from layerfair.storage.scratch import Scratch
 def test_a_deposed_coordinators_request_deletes_no_file(tmp_path):
     async def send_late_request(config):
         client = PeerClient(config, PeerTable(1), "control_port", 0)
-        body = encode_json(messages.CombineRequest("deposed", (0,), (), {}))
+        body = encode_json(messages.JobRequest("successor"))
         query = {"term_revision": 0, "job_number": 1000}
         try:
-            await client.request_unconditionally(0, messages.COMBINE_PATH, body, query, 30)
+            await client.request_unconditionally(0, messages.RELEASE_PATH, body, query, 30)
         finally:
             await client.close()
 

@@ -18,6 +18,7 @@ from layerfair.aggregation import (
 from layerfair.compute import messages
 from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.job_order import JobEpoch
+from layerfair.compute.messages import StageFailure
 from layerfair.compute.running_stages import detect_lost_stage
 from layerfair.compute.step_driver import solve_round
 from layerfair.errors import UnavailableError
@@ -30,7 +31,7 @@ from layerfair.tensors.sketches import plan_sketch_widths
 
 _RELEASE_TIMEOUT_SECONDS = 5.0
 # One server may have all of their work, so the others' times predict nothing.
-_UNHEDGED_PATHS = (messages.SOLVE_PATH, messages.REPLAN_PATH)
+_UNHEDGED_PATHS = (messages.SOLVE_PATH, messages.READY_PATH)
 _job_numbers = itertools.count()
 _pending_releases: set[object] = set()
 
@@ -45,6 +46,11 @@ class StageError(UnavailableError):
         self.lost_object_ids: set[str] = set()
         for index, error in errors.items():
             status, body = (error.status, error.body) if isinstance(error, PeerError) else (0, "")
+            if status == messages.STAGE_FAILED_STATUS:
+                self._add_failure(
+                    coordinator_index, decode_json(StageFailure, body.encode()), index
+                )
+                continue
             links = {(coordinator_index, index)}
             if status in (messages.SOURCE_FAILED_STATUS, messages.SOURCE_TIMEOUT_STATUS):
                 links = {(index, int(source)) for source in body.partition(" ")[0].split(",")}
@@ -53,6 +59,20 @@ class StageError(UnavailableError):
                 self.timed_out_links |= links
             if status == messages.OBJECT_LOST_STATUS:
                 self.lost_object_ids.add(body)
+
+    def encode_failure(self) -> str:
+        links = self.failed_links, self.timed_out_links
+        return encode_json(StageFailure(str(self), *links, self.lost_object_ids)).decode()
+
+    def _add_failure(self, coordinator_index: int, failure: StageFailure, owner_index: int) -> None:
+        """An owner's request to itself or to the coordinator counts as the coordinator's."""
+        own_links = {
+            (owner_index, target): (coordinator_index, target)
+            for target in (owner_index, coordinator_index)
+        }
+        self.failed_links |= {own_links.get(link, link) for link in failure.failed_links}
+        self.timed_out_links |= {own_links.get(link, link) for link in failure.timed_out_links}
+        self.lost_object_ids |= failure.lost_object_ids
 
 
 @dataclass

@@ -8,19 +8,17 @@ Nothing here is agreed state: any coordinator may resume a session, and losing a
 import asyncio
 import itertools
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 import numpy as np
 import safetensors.numpy
 
 from layerfair._support.concurrency import gather_or_cancel, get_first_result
 from layerfair._support.serialization import encode_json
-from layerfair.aggregation import partition_layers
 from layerfair.aggregation.packed_matrix import Entries
-from layerfair.aggregation.passes.records import LayerStep, MeasuredStep
-from layerfair.compute import messages, tasks
+from layerfair.compute import messages
 from layerfair.compute.assignment import assign_chunks, list_layer_shapes, split_share
 from layerfair.compute.gram_copies import GramCopies, export_new_rows
 from layerfair.compute.gram_task import compute_gram_rows
@@ -38,9 +36,8 @@ from layerfair.tensors import ModelSchema
 _MAX_BLOCK_BYTES = 20 << 20
 # Summing fewer entries a layer holds the GIL most of the time.
 _MIN_THREADED_ENTRY_COUNT = 100_000
-# A solve holds the free variables' matrix and its factor, of up to half the rows, in float64.
-_SOLVE_BYTES_PER_ENTRY = 4
-_MAX_CONCURRENT_SOLVE_BYTES = 1024 << 20
+
+T = TypeVar("T")
 
 
 @dataclass
@@ -53,7 +50,6 @@ class _SessionState:
     copies: GramCopies
     request: messages.GramRequest | None = None
     partials: dict[int, Entries] = field(default_factory=dict)
-    solve_request: messages.SolveRequest | None = None
     is_reduced: asyncio.Event = field(default_factory=asyncio.Event)
     is_replaced: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -177,22 +173,19 @@ class GramService:
         self._get_state(session).copies.start_update(request)
         return safetensors.numpy.save({"summary": summary})
 
-    async def solve_layers(self, request: messages.SolveRequest) -> bytes:
-        state = self._get_state(request.session)
-        state.partials, state.solve_request = {}, request
-        row_count, frozen_indexes = _count_rows(state.totals), request.session.frozen_indexes
-        partitions = partition_layers(self._layers, row_count, frozen_indexes)
-        self._sketch_slots = {}
-        solves = [(indexes, None) for indexes in partitions if indexes.start in state.totals]
-        # Freeing their pages takes about as long as the solves, which leave most workers idle.
-        response, _ = await gather_or_cancel(
-            [self._run_solves(state, solves), self._pool.run(delete_sketches)]
+    async def lend_matrices(
+        self, session: GramSession, solve: Callable[[dict[int, GrowingGram]], Awaitable[T]]
+    ) -> T:
+        """Call `solve` with this server's matrices. A later session cancels it."""
+        state = self._get_state(session)
+        state.partials, self._sketch_slots = {}, {}
+        solving = asyncio.ensure_future(
+            get_first_result([solve(dict(state.totals)), state.raise_when_replaced()])
         )
-        return response or b""
-
-    async def replan_steps(self, request: messages.ReplanRequest) -> bytes:
-        state = self._get_state(request.session)
-        return await self._run_solves(state, [(s.layer_indexes, s) for s in request.steps])
+        # Freeing their pages takes about as long as the solves, which leave most workers idle.
+        await gather_or_cancel([solving, self._pool.run(delete_sketches)])
+        self._get_state(session)  # A later session may have changed the matrices.
+        return solving.result()
 
     async def _compute_new_rows(self, request: messages.GramRequest) -> dict[int, Entries]:
         share = assign_chunks(self._layout, request.owner_indexes)[self._server_index]
@@ -227,30 +220,6 @@ class GramService:
                 partials[index] = total.astype(np.result_type(total, part), copy=False)
                 partials[index][rows.start * len(new_ids) :][: len(part)] += part
         return partials
-
-    async def _run_solves(
-        self, state: _SessionState, solves: Sequence[tuple[Sequence[int], MeasuredStep | None]]
-    ) -> bytes:
-        """Run as many solves at a time as the memory limit allows."""
-        request = state.solve_request
-        assert request is not None  # For the type checker: a session's stages run in order.
-        solve_bytes = _SOLVE_BYTES_PER_ENTRY * max(1, _count_rows(state.totals)) ** 2
-        semaphore = asyncio.Semaphore(max(1, _MAX_CONCURRENT_SOLVE_BYTES // solve_bytes))
-        # Every task carries the request, whose size is proportional to the number of layers.
-        batch_count = min(len(solves), self._pool.task_count)
-
-        async def run_batch(first_index: int) -> dict[int, LayerStep | None]:
-            partitions = [
-                ({index: state.totals[index] for index in indexes}, measured)
-                for indexes, measured in solves[first_index::batch_count]
-            ]
-            async with semaphore:
-                return await self._pool.run(tasks.solve_partitions, request, partitions)
-
-        results = await gather_or_cancel(map(run_batch, range(batch_count)))
-        self._get_state(state.session)  # A later session may have changed the matrices.
-        steps = {index: step for result in results for index, step in result.items()}
-        return encode_json(messages.PlannedSteps(steps))
 
     def _summarize_layers(self, rows: dict[int, Entries]) -> Entries:
         parts = [item for i, item in sorted(rows.items()) if not self._layers[i].is_buffer]

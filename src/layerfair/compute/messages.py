@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 
 from layerfair._support.json_arrays import JsonFloat64Array
-from layerfair.aggregation import Assessment, RoundPlan
-from layerfair.aggregation.passes.records import LayerStep, LayerSum, MeasuredStep
+from layerfair.aggregation import Assessment, LayerSolution, RoundPlan
+from layerfair.aggregation.passes.records import LayerSum
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.storage.layout import ObjectReference, StoredModel
 
@@ -12,20 +12,23 @@ RESUME_PATH = "/compute/resume"
 GRAM_PATH = "/compute/gram"
 REDUCE_PATH = "/compute/reduce"
 SOLVE_PATH = "/compute/solve"
-COMBINE_PATH = "/compute/combine"
-REPLAN_PATH = "/compute/replan"
 ASSEMBLE_PATH = "/compute/assemble"
 RELEASE_PATH = "/compute/release"
 # Between servers, during the reduce and assemble stages.
 PARTIALS_PATH = "/compute/partials"
 COPY_PATH = "/compute/copy"
 PAYLOADS_PATH = "/compute/payloads"
+# From the owner of a layer to every server, during the solve stage.
+READY_PATH = "/compute/ready"
+COMBINE_PATH = "/compute/combine"
 # The body of a response with this status is the ID of an object that cannot be recovered.
 OBJECT_LOST_STATUS = 410
 # Requests to other servers failed. The body: their comma-separated indexes, a space and the error.
 SOURCE_FAILED_STATUS = 424
 # The same, for the servers that exceeded the hedge time.
 SOURCE_TIMEOUT_STATUS = 504
+# A stage that the server requested from the others failed. The body is a `StageFailure`.
+STAGE_FAILED_STATUS = 502
 STAGE_TIMEOUT_SECONDS = 3600.0
 
 
@@ -83,22 +86,6 @@ class CopyRequest:
 
 
 @dataclass(frozen=True)
-class SolveInputs:
-    row_ids: tuple[str, ...]
-    """In the order of the plan's rows."""
-    plan: RoundPlan
-    assessment: Assessment
-    bit_counts: tuple[int, ...]
-
-
-@dataclass(frozen=True)
-class SolveRequest:
-    session: GramSession
-    inputs: bytes
-    """The JSON of `SolveInputs`, which only the workers decode."""
-
-
-@dataclass(frozen=True)
 class JobRequest:
     """A job is one attempt to build the next model."""
 
@@ -106,15 +93,29 @@ class JobRequest:
 
 
 @dataclass(frozen=True)
-class PlannedSteps:
-    steps: dict[int, LayerStep | None]
-    """By layer index. None if the layer needs its exact Gram matrix."""
+class SolveInputs:
+    plan: RoundPlan
+    assessment: Assessment
+    bit_counts: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class SolveRequest(JobRequest):
+    session: GramSession
+    server_indexes: tuple[int, ...]
+    owner_indexes: tuple[int, ...]
+    epoch: tuple[int, int]
+    timeout_factor: int
+    row_ids: tuple[str, ...]
+    """In the order of the plan's rows."""
+    live_count: int
+    max_history_share: float
+    inputs: bytes
+    """The JSON of `SolveInputs`, which only the workers decode."""
 
 
 @dataclass(frozen=True)
 class CombineRequest(JobRequest):
-    owner_indexes: tuple[int, ...]
-    row_ids: tuple[str, ...]
     steps: dict[int, LayerSum]
     """The layers to sum in this pass."""
 
@@ -138,10 +139,26 @@ class CombineResult:
 
 
 @dataclass(frozen=True)
-class ReplanRequest:
-    session: GramSession
-    steps: list[MeasuredStep]
-    """Those of the receiving server's layers that need another pass."""
+class SolveResult:
+    """The outcome for one server's layers."""
+
+    solutions: dict[int, LayerSolution]
+    """By layer index, without their values for each row."""
+    unsolved_indexes: tuple[int, ...]
+    """The layers that need their exact Gram matrices."""
+    payloads: dict[int, Payload]
+    """By piece index, the nonzero pieces of the verified direction."""
+    timings: dict[str, float]
+
+
+@dataclass(frozen=True)
+class StageFailure:
+    """The attributes of a `StageError`."""
+
+    message: str
+    failed_links: set[tuple[int, int]]
+    timed_out_links: set[tuple[int, int]]
+    lost_object_ids: set[str]
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import encode_json
-from layerfair.compute import assembly, tasks
+from layerfair.compute import assembly
 from layerfair.compute.assembly import (
     ModelPart,
     PartTarget,
@@ -15,11 +15,9 @@ from layerfair.compute.assembly import (
     get_job_path,
     plan_step_file,
 )
-from layerfair.compute.assignment import assign_chunks, split_share
 from layerfair.compute.messages import (
     AssembleRequest,
     AssembleResult,
-    CombineRequest,
     JobRequest,
 )
 from layerfair.compute.partial_file import PartialFile
@@ -30,7 +28,6 @@ from layerfair.storage.scratch import Scratch
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.model_file import get_model_header
 from layerfair.tensors.step_file import StepRecord, encode_table
-from layerfair.tensors.tiles import get_tiling
 
 
 class ModelService:
@@ -39,24 +36,14 @@ class ModelService:
     ) -> None:
         self._header = get_model_header(schema).encoded
         self._schema = schema
-        self._tiles = get_tiling(schema).tiles
         self._layout = get_tile_layout(schema, network.table.server_count)
         self._parts = assembly.split_model(schema, self._layout, pool.worker_count)
         self._network = network
         self._scratch = scratch
         self._pool = pool
 
-    async def combine_rows(self, request: CombineRequest) -> bytes:
-        """Compute this server's pieces of the requested layers. Any other job is abandoned."""
-        await self._delete_files(lambda job_id: job_id != request.job_id)
-        get_job_path(self._scratch, request.job_id, "payloads").touch()
-        calls, pool, layout = [], self._pool, self._layout
-        share = assign_chunks(layout, request.owner_indexes)[self._network.server_index]
-        for run in split_share(self._schema, layout, share, request.steps, pool.worker_count):
-            layer_indexes = {piece.tensor.layer_index for i in run for piece in self._tiles[i]}
-            steps = {index: request.steps[index] for index in layer_indexes & request.steps.keys()}
-            calls.append(pool.run(tasks.combine_tiles, request.job_id, request.row_ids, steps, run))
-        return encode_json(tasks.merge_results(await gather_or_cancel(calls)))
+    async def delete_other_jobs(self, job_id: str) -> None:
+        await self._delete_files(lambda other_id: other_id != job_id)
 
     async def assemble_model(self, request: AssembleRequest) -> bytes:
         """Build the whole step, model and direction, and sync this server's shards of them.

@@ -1,9 +1,10 @@
-"""The coordinator's side of solving a round: assess it, then alternate solves and exact passes."""
+"""The coordinator's side of solving a round: assess it, and let the layers' owners solve it."""
 
 import asyncio
 import logging
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
+from typing import Protocol
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import (
@@ -15,36 +16,58 @@ from layerfair.aggregation import (
     finish_round,
     partition_layers,
 )
-from layerfair.aggregation.passes.verification import RoundPasses
 from layerfair.compute import messages
 from layerfair.compute.assignment import list_layer_shapes
 from layerfair.compute.gram_driver import GramMemory, Job
-from layerfair.compute.tasks import merge_results
+from layerfair.compute.job_order import JobEpoch
 from layerfair.tensors.sketches import plan_sketch_widths, remove_sketches
 
 logger = logging.getLogger(__name__)
 
 
+class OrderedJob(Job, Protocol):
+    """What the layers' owners need to send requests as a part of this job."""
+
+    epoch: JobEpoch
+    timeout_factor: int
+
+
 async def solve_round(
-    job: Job, grams: GramMemory, plan: RoundPlan, row_ids: Sequence[str], bit_counts: Sequence[int]
+    job: OrderedJob,
+    grams: GramMemory,
+    plan: RoundPlan,
+    row_ids: Sequence[str],
+    bit_counts: Sequence[int],
 ) -> tuple[RoundOutcome, messages.StepDescription]:
     """Solve every layer, and sum it until its quantized direction conflicts with no update."""
     widths, failure_count = plan_sketch_widths(grams.schema, bit_counts, len(row_ids)), 0
     while True:
         session = await grams.update_rows(job, row_ids, widths, len(row_ids), is_closed=True)
         assessment = await _assess_round(job, grams, plan, row_ids)
-        inputs = messages.SolveInputs(tuple(row_ids), plan, assessment, tuple(bit_counts))
-        passes = RoundPasses(plan.settings.max_history_share)
-        payloads = await _run_passes(job, session, inputs, passes)
-        if not passes.unsolved_indexes:
-            if _update_frozen_indexes(grams, passes.solutions, len(row_ids)):
+        request = messages.SolveRequest(
+            job_id=job.job_id,
+            session=session,
+            server_indexes=job.server_indexes,
+            owner_indexes=job.owner_indexes,
+            epoch=job.epoch,
+            timeout_factor=job.timeout_factor,
+            row_ids=tuple(row_ids),
+            live_count=len(plan.updates),
+            max_history_share=plan.settings.max_history_share,
+            inputs=encode_json(messages.SolveInputs(plan, assessment, tuple(bit_counts))),
+        )
+        result = await _request_solves(job, request)
+        if not result.unsolved_indexes:
+            solutions = [result.solutions[index] for index in range(len(grams.schema.layers))]
+            if _update_frozen_indexes(grams, solutions, len(row_ids)):
                 continue
-            outcome = finish_round(plan, assessment, passes.solutions)
-            return outcome, messages.StepDescription(payloads, outcome.steps, outcome.state.version)
-        names = [grams.schema.layers[index].name for index in sorted(passes.unsolved_indexes)]
+            outcome = finish_round(plan, assessment, solutions)
+            version = outcome.state.version
+            return outcome, messages.StepDescription(result.payloads, outcome.steps, version)
+        names = [grams.schema.layers[index].name for index in result.unsolved_indexes]
         logger.warning("the sketches of %s gave no direction; using exact Gram matrices", names)
         failure_count += 1
-        widths = remove_sketches(widths, passes.unsolved_indexes, failure_count)
+        widths = remove_sketches(widths, result.unsolved_indexes, failure_count)
 
 
 def _update_frozen_indexes(
@@ -77,27 +100,17 @@ async def _assess_round(
     return assessment
 
 
-async def _run_passes(
-    job: Job, session: messages.GramSession, inputs: messages.SolveInputs, passes: RoundPasses
-) -> dict[int, messages.Payload]:
-    """Return the nonzero payloads of the verified direction, unless a layer is left unsolved."""
-
-    async def plan_steps(path: str, stage_request: object | Mapping[int, object]) -> None:
-        for response in await job.run_stage(path, stage_request):
-            passes.add_steps(decode_json(messages.PlannedSteps, response).steps)
-
-    payloads: dict[int, messages.Payload | None] = {}
-    await plan_steps(messages.SOLVE_PATH, messages.SolveRequest(session, encode_json(inputs)))
-    while passes.pending and not passes.unsolved_indexes:
-        sums = messages.CombineRequest(
-            job.job_id, job.owner_indexes, inputs.row_ids, passes.pending
-        )
-        responses = await job.run_stage(messages.COMBINE_PATH, sums)
-        result = merge_results([decode_json(messages.CombineResult, body) for body in responses])
-        payloads |= result.payloads
-        if unfinished := passes.verify_steps(result.products):
-            retries = {index: messages.ReplanRequest(session, []) for index in job.server_indexes}
-            for measured in unfinished:
-                retries[session.layer_owners[measured.layer_indexes[0]]].steps.append(measured)
-            await plan_steps(messages.REPLAN_PATH, retries)
-    return {index: payload for index, payload in payloads.items() if payload}
+async def _request_solves(job: Job, request: messages.SolveRequest) -> messages.SolveResult:
+    """Join the owners' results. The passes and replans of the slowest one count as stages."""
+    responses = await job.run_stage(messages.SOLVE_PATH, request)
+    results = [decode_json(messages.SolveResult, response) for response in responses]
+    timings = max((result.timings for result in results), key=lambda item: sum(item.values()))
+    for stage in timings.keys() - {"solve"}:
+        job.timings[stage] = job.timings.get(stage, 0.0) + timings[stage]
+        job.timings["solve"] = max(0.0, job.timings["solve"] - timings[stage])
+    return messages.SolveResult(
+        {index: item for result in results for index, item in result.solutions.items()},
+        tuple(sorted(index for result in results for index in result.unsolved_indexes)),
+        dict(sorted(item for result in results for item in result.payloads.items())),
+        timings,
+    )

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,6 +35,22 @@ from layerfair.tensors.tiles import Piece
 _MAX_BLOCK_BYTES = 96 << 20
 
 
+Solve = tuple[Sequence[int], MeasuredStep | None]
+"""The indexes of a partition, or those of a measured step and that step."""
+
+
+class PassRows(NamedTuple):
+    """The rows of a job, of which the first `live_count` are live updates."""
+
+    job_id: str
+    row_ids: Sequence[str]
+    live_count: int
+
+
+async def return_immediately(worker: Worker) -> None:
+    """The caller learns that a worker was free."""
+
+
 @lru_cache(maxsize=1)
 def _decode_solve_inputs(encoded: bytes) -> SolveInputs:
     return decode_json(SolveInputs, encoded)
@@ -48,7 +65,7 @@ async def solve_partitions(
     inputs = _decode_solve_inputs(request.inputs)
     steps: dict[int, LayerStep | None] = {}
     for matrices, measured in partitions:
-        grams = _select_grams(worker, request, inputs.row_ids, matrices)
+        grams = _select_grams(worker, request, request.row_ids, matrices)
         if measured:
             steps |= replan_step(inputs.plan, inputs.assessment, grams, measured)
         else:
@@ -73,12 +90,12 @@ def _select_grams(
 
 async def combine_tiles(
     worker: Worker,
-    job_id: str,
-    row_ids: Sequence[str],
+    pass_rows: PassRows,
     steps: Mapping[int, LayerSum],
     tile_indexes: Sequence[int],
 ) -> CombineResult:
     """Sum and measure the pieces of the layers in `steps`, and write the candidates' payloads."""
+    job_id, row_ids, _ = pass_rows
     payloads: dict[int, Payload | None] = {}
     products: dict[int, NDArray[np.float64]] = {}
 

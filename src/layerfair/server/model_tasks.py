@@ -9,6 +9,7 @@ from layerfair._support.concurrency import gather_or_cancel, repeat_forever, run
 from layerfair._support.task_failures import NextWork, TaskFailures
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
+from layerfair.compute.pass_service import PassService
 from layerfair.compute.running_stages import RunningStages
 from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.attempts import AttemptHistory, ResignationSchedule
@@ -56,7 +57,8 @@ class ModelTasks:
         self.grams = GramService(schema, node.config.server_index, self._control, pool)
         self.models = ModelService(schema, node.network, node.scratch, pool)
         self.stages = RunningStages()
-        self.routes = StageRoutes(context, self.grams, self.models, self.stages)
+        passes = PassService(schema, node.scratch, self._control, pool, self.grams, self.models)
+        self.routes = StageRoutes(context, self.grams, passes, self.models, self.stages)
         self._attempts = AttemptHistory(node.config.server_index)
         self._resignations = ResignationSchedule()
         self._ages = EventAges()

@@ -50,7 +50,7 @@ STEP_BY_DELETE_PREFIX = {
     "object/": "release_objects",
     "intent-mark": "abort_intents",
 }
-IDLE_RESPONSES = (b"", b'{"steps":{}}')
+IDLE_RESPONSES = (b"", b'{"solutions":{},"unsolved_indexes":[],"payloads":{},"timings":{}}')
 _is_repairing = ContextVar("is_repairing", default=False)
 
 

@@ -34,19 +34,19 @@ class RoundPasses:
     pending: dict[int, LayerSum] = field(default_factory=dict)
     unsolved_indexes: set[int] = field(default_factory=set)
     """The layers that need their exact Gram matrices. If there is one, the round starts over."""
-    _steps: dict[int, LayerStep] = field(default_factory=dict)
+    steps: dict[int, LayerStep] = field(default_factory=dict)
     _measured: dict[tuple[int, ...], MeasuredStep] = field(default_factory=dict)
 
     @property
     def solutions(self) -> list[LayerSolution]:
-        return [self._steps[index].solution for index in sorted(self._steps)]
+        return [self.steps[index].solution for index in sorted(self.steps)]
 
     def add_steps(self, steps: Mapping[int, LayerStep | None]) -> None:
         for index, step in steps.items():
             if step is None:
                 self.unsolved_indexes.add(index)
                 continue
-            self._steps[index] = step
+            self.steps[index] = step
             if any(step.solution.coefficients):
                 self.pending[index] = step.plan_sum()
 
@@ -56,11 +56,11 @@ class RoundPasses:
         By layer, `products` has a row for each vector of `LayerSum.select_measured`.
         """
         unfinished = []
-        for indexes in group_layers({i: self._steps[i].solution for i in sorted(self.pending)}):
-            step, layer_sum = self._steps[indexes[0]], self.pending[indexes[0]]
+        for indexes in group_layers({i: self.steps[i].solution for i in sorted(self.pending)}):
+            step, layer_sum = self.steps[indexes[0]], self.pending[indexes[0]]
             totals = np.sum([products[index] for index in indexes if index in products], axis=0)
             if not (step.rounding and step.solution.report):
-                self._steps |= dict.fromkeys(indexes, _record_exact_cosine(step, totals))
+                self.steps |= dict.fromkeys(indexes, _record_exact_cosine(step, totals))
                 continue
             if layer_sum.is_candidate:
                 report = _measure_report(step.solution.report, step.rounding, layer_sum, totals)
@@ -69,7 +69,7 @@ class RoundPasses:
                     step = replace(step, rounding=_raise_precision(step.rounding, totals))
                 elif report.history_share <= self.max_history_share:
                     step = replace(step, solution=replace(step.solution, report=report))
-                    self._steps |= dict.fromkeys(indexes, step)
+                    self.steps |= dict.fromkeys(indexes, step)
                     continue
             unfinished.append(self._record_products(indexes, step, totals))
         self.pending = {}

@@ -15,9 +15,11 @@ from layerfair.archive.index import ArchiveIndex, get_index_directory
 from layerfair.archive.lookup import OUTCOME_PATH, OutcomeQuery, RoundLookup
 from layerfair.compute import messages
 from layerfair.compute.assembly import read_payloads
+from layerfair.compute.driver import StageError
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.job_order import JobEpoch, JobOrder
 from layerfair.compute.model_service import ModelService
+from layerfair.compute.pass_service import PassService
 from layerfair.compute.running_stages import RunningStages
 from layerfair.deployment_identity import read_stored_identities
 from layerfair.errors import UnavailableError
@@ -47,6 +49,8 @@ def _describe_failure(error: Exception) -> tuple[int, str]:
     """Return the response's status and text."""
     if isinstance(error, ObjectLostError):
         return messages.OBJECT_LOST_STATUS, error.object_id
+    if isinstance(error, StageError):
+        return messages.STAGE_FAILED_STATUS, error.encode_failure()
     if isinstance(error, HedgeTimeoutError):
         return messages.SOURCE_TIMEOUT_STATUS, f"{error.body} {error}"
     if isinstance(error, PeerError):
@@ -172,7 +176,12 @@ class StageRoutes:
     """The stages of one model's rounds, served by the one process that holds their state."""
 
     def __init__(
-        self, context: ModelContext, grams: GramService, models: ModelService, stages: RunningStages
+        self,
+        context: ModelContext,
+        grams: GramService,
+        passes: PassService,
+        models: ModelService,
+        stages: RunningStages,
     ) -> None:
         async def read_term_revision() -> int:
             return get_revision(await context.node.metadata.read(keys.TERM), keys.TERM)
@@ -184,9 +193,9 @@ class StageRoutes:
             create_route(messages.PARTIALS_PATH, messages.PartialsRequest, grams.get_partials),
             create_route(messages.COPY_PATH, messages.CopyRequest, grams.export_copies),
             create_route(messages.REDUCE_PATH, messages.GramSession, grams.reduce_partials),
-            create_route(messages.SOLVE_PATH, messages.SolveRequest, grams.solve_layers),
-            create_route(messages.COMBINE_PATH, messages.CombineRequest, models.combine_rows),
-            create_route(messages.REPLAN_PATH, messages.ReplanRequest, grams.replan_steps),
+            create_route(messages.SOLVE_PATH, messages.SolveRequest, passes.solve_layers),
+            create_route(messages.COMBINE_PATH, messages.CombineRequest, passes.combine_rows),
+            create_route(messages.READY_PATH, messages.JobRequest, passes.wait_for_worker),
             create_route(messages.ASSEMBLE_PATH, messages.AssembleRequest, models.assemble_model),
             create_route(messages.RELEASE_PATH, messages.JobRequest, models.release_job),
         ]
