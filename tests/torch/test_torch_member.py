@@ -132,7 +132,9 @@ for _ in layerfair.torch.iterate_rounds(kit_directory, model, lambda _: Evaluati
 """
 
 
-def test_a_killed_member_sends_its_update_without_training_again(tmp_path):
+def test_a_killed_member_sends_its_update_without_training_again(tmp_path, monkeypatch):
+    # Unlike a plain member's program, the test process may have imported Opacus.
+    monkeypatch.setattr("layerfair.torch.local_model.may_start_opacus", lambda: False)
     model = nn.Linear(4, 4)
     with create_cluster(tmp_path, model, min_updates=2) as cluster:
         kit_directory, server = cluster.member_kits["a"], cluster.servers[0]

@@ -3,6 +3,8 @@
 import copy
 import random
 import re
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -24,6 +26,7 @@ import layerfair
 from layerfair import Client, InvalidUpdateError
 from layerfair.client import Model
 from layerfair.client.noise import compute_noisy_changes, list_withheld_buffers
+from layerfair.client.outbox import load_update
 from layerfair.torch.opacus_detection import OpacusDetector
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::RuntimeWarning")
@@ -285,6 +288,51 @@ def test_an_unsent_update_is_discarded_if_it_discloses_more(tmp_path, monkeypatc
         run_torch_member(cluster.member_kits["a"], train, once=True, **options)
     (upload,) = uploads
     assert has_only_noise(upload) if "add_noise" in options else not upload["2.bias"].any()
+
+
+@pytest.mark.parametrize("run_member", [run_torch_member, run_flower_member])
+def test_loop_that_starts_opacus_in_its_body_discards_a_plain_update(
+    tmp_path, monkeypatch, run_member
+):
+    pytest.importorskip("opacus")
+    sent_kinds, submit_file = [], Client.submit_file
+
+    def interrupt_upload(client, *arguments):
+        path = client.transport.state_directory / "update.safetensors"
+        sent_kinds.append(load_update(path, client.upload_dtype).is_private)
+        if len(sent_kinds) < 3:
+            raise KeyboardInterrupt
+        return submit_file(client, *arguments)
+
+    monkeypatch.setattr(Client, "submit_file", interrupt_upload)
+    with create_cluster(tmp_path, create_model(), min_updates=2) as cluster:
+        for train_model in (train, train_privately):
+            with pytest.raises(KeyboardInterrupt):
+                run_member(cluster.member_kits["a"], train_model, once=True)
+        run_member(cluster.member_kits["a"], pytest.fail, once=True)  # Its budget is spent once.
+    assert sent_kinds == [False, True, True]
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected"),
+    [
+        ("import json", False),
+        ("from opacus import PrivacyEngine", True),
+        ("import private_step", True),
+        ("from steps.private import train", True),
+    ],
+)
+def test_opacus_is_predicted_before_the_body_imports_it(tmp_path, statement, expected):
+    (tmp_path / "steps").mkdir()
+    (tmp_path / "opacus.py").touch()
+    for name in ("private_step.py", "steps/private.py"):
+        (tmp_path / name).write_text("import json, opacus")
+    (program := tmp_path / "member.py").write_text(
+        "from layerfair.client.opacus_usage import may_start_opacus\n"
+        f"def train():\n    {statement}\n"
+        "print(may_start_opacus())"
+    )
+    assert subprocess.check_output([sys.executable, program], text=True).strip() == str(expected)
 
 
 def test_noise_reaches_no_buffer_but_batch_statistics(tmp_path):

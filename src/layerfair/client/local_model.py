@@ -74,6 +74,10 @@ class LocalModel(Protocol):
         """Return whether the training is known to be differentially private."""
         return False
 
+    def may_become_private(self) -> bool:
+        """Return whether a training that has not run yet may be differentially private."""
+        return False
+
     def discard_training(self) -> None:
         """Revert the local state that a diverged training changed."""
         return

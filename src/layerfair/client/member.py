@@ -197,10 +197,7 @@ class _MemberLoop:
         else:
             delete_staged_tensors(self.client.transport.state_directory)
         discard_disclosing_update(
-            self._outbox_path,
-            self.client.upload_dtype,
-            self.counter.is_private(),
-            self.local_model.is_local,
+            self._outbox_path, self.client.upload_dtype, self.counter.is_private(), self.local_model
         )
         self._send_saved_update()
         status = self.client.get_status()

@@ -19,6 +19,7 @@ from layerfair.client.member import (
     get_update_direction,
     iterate_versions,
 )
+from layerfair.client.opacus_usage import may_start_opacus
 from layerfair.client.update_builder import Arrays, UpdateBuilder
 from layerfair.errors import InvalidModelError
 from layerfair.flower.clients import MessageTrainer, Trainer, create_trainer
@@ -215,6 +216,9 @@ class _FlowerModel(LocalModel):
 
     def has_privacy_budget(self) -> bool:
         return self.tracker.has_privacy_budget()
+
+    def may_become_private(self) -> bool:
+        return may_start_opacus()
 
     def discard_training(self) -> None:
         if self.tracker.optimizers:

@@ -20,6 +20,7 @@ from layerfair.client import Model
 from layerfair.client.buffers import copy_weights
 from layerfair.client.file_checksums import CHECKSUM_PLACEHOLDER, verify_checksum, write_checksum
 from layerfair.client.local_model import TrainingCancelledError
+from layerfair.client.opacus_usage import may_start_opacus
 from layerfair.client.staged_tensors import LOCAL_FILE_NAME, STAGED_FILE_NAME
 from layerfair.client.state import translate_write_errors
 from layerfair.client.update_builder import Arrays, UpdateBuilder
@@ -384,6 +385,9 @@ class TorchModel:
 
     def has_privacy_budget(self) -> bool:
         return self._opacus.is_detected()
+
+    def may_become_private(self) -> bool:
+        return may_start_opacus()
 
     def cancel_training(self) -> None:
         """Revert a training that a `break` or an exception ended. `get_weights` then raises."""
