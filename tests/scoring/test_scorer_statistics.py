@@ -1,5 +1,7 @@
 """The refit, calibration, threshold and intervals, on rows whose true probabilities are known."""
 
+import re
+
 import numpy as np
 import pytest
 import torch
@@ -201,15 +203,18 @@ def test_bad_rows_are_refused_with_their_cause(rows, message):
         fit_rows()
 
 
-@pytest.mark.parametrize("distribution", ["standard_normal", "standard_exponential", "logistic"])
-@pytest.mark.parametrize(("row_count", "alert_rate"), [(20, 0.01), (120, 0.001)])
-def test_threshold_of_too_few_rows_keeps_the_expected_alert_rate(
+@pytest.mark.parametrize("distribution", ["standard_normal", "exponential", "standard_cauchy"])
+@pytest.mark.parametrize(("row_count", "alert_rate"), [(20, 0.01), (98, 0.01), (120, 0.001)])
+def test_too_few_rows_are_refused_with_an_alert_rate_that_they_keep(
     distribution, row_count, alert_rate
 ):
     draw_scores = getattr(np.random.default_rng(0), distribution)
-    thresholds = [choose_threshold(draw_scores(size=row_count), alert_rate) for _ in range(2000)]
+    with pytest.raises(ConfigurationError, match=f"received {row_count}; pass more") as caught:
+        choose_threshold(draw_scores(size=row_count), alert_rate)
+    min_rate = float(re.findall(r"alert_rate=([\d.]+)", str(caught.value))[-1])
+    thresholds = [choose_threshold(draw_scores(size=row_count), min_rate) for _ in range(2000)]
     rates = 1 - np.searchsorted(np.sort(draw_scores(size=10**6)), thresholds) / 10**6
-    assert 0.2 * alert_rate < rates.mean() < 1.3 * alert_rate
+    assert 0.8 * min_rate < rates.mean() < 1.1 * min_rate
 
 
 def test_resampled_training_rows_do_not_shift_the_threshold():

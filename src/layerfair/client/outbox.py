@@ -3,7 +3,7 @@
 import json
 import logging
 import sys
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
@@ -20,7 +20,6 @@ from layerfair.client.file_checksums import (
     verify_checksum,
     write_checksum,
 )
-from layerfair.client.local_model import LocalModel
 from layerfair.client.state import translate_write_errors
 from layerfair.errors import ConfigurationError, InvalidUpdateError
 from layerfair.protocol.encodings import LOCAL_METADATA_KEY
@@ -118,7 +117,7 @@ def load_update(path: Path, upload_dtype: UploadDtype) -> SavedUpdate:
 
 
 def discard_disclosing_update(
-    path: Path, upload_dtype: UploadDtype, is_private: bool, local_model: LocalModel
+    path: Path, upload_dtype: UploadDtype, is_private: bool, is_local: Callable[[str], bool]
 ) -> None:
     """Delete an earlier run's update if it discloses what this run's options protect."""
     if not path.exists():
@@ -128,13 +127,8 @@ def discard_disclosing_update(
     sent_names = header.locations.keys() - json.loads(header.metadata.get(LOCAL_METADATA_KEY, "[]"))
     if is_private and not update.is_private:
         reason = "it is not known to have the noise of Opacus or add_noise"
-    # The loop's body has not run yet, and a sent update cannot be withdrawn.
-    elif not update.is_private and local_model.may_become_private():
-        reason = "it is not known to have noise, and this program imports Opacus"
     # The earliest releases did not name their local tensors.
-    elif update.is_private is not None and (
-        names := sorted(filter(local_model.is_local, sent_names))
-    ):
+    elif update.is_private is not None and (names := sorted(filter(is_local, sent_names))):
         reason = f"it has the change of {names[0]!r}, which is now a local tensor"
     else:
         return

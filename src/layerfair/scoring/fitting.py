@@ -5,12 +5,15 @@ Logits have the shape (rows, classes), also for two classes.
 
 import math
 from dataclasses import dataclass
+from decimal import ROUND_CEILING, Context
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy.optimize import minimize
 from scipy.special import log_softmax, softmax
+
+from layerfair.errors import ConfigurationError
 
 Floats = NDArray[np.floating[Any]]
 Labels = NDArray[np.integer[Any]]
@@ -27,7 +30,6 @@ _MAX_LINEAR_LOSS = 10.0
 # A row this many times as far from the median as 99% of the rows takes no part in the refit.
 _MAX_DISTANCE_RATIO = 10.0
 _MIN_CLASS_SHARE_P_VALUE = 0.01
-_MIN_TAIL_COUNT = 5
 # In floating point, 0.29 * 100 is below 29.
 _ROUNDING_MARGIN = 1e-9
 _THRESHOLD_MARGIN = 1e-3
@@ -173,30 +175,21 @@ def select_representative_rows(labels: Labels, reference_labels: Labels) -> Labe
     )
 
 
-def _extrapolate_threshold(descending: Floats, alert_rate: float) -> float:
-    """Return the value that `alert_rate` of future scores exceed, if their tail is exponential.
-
-    With the mean excess m of k of n scores over the next one, the expected share that exceeds that
-    one by t * m is (k + 1) / (n + 1) * (1 + t / k) ** -k.
-    """
-    count = min(len(descending) - 1, max(_MIN_TAIL_COUNT, math.isqrt(len(descending))))
-    if not count:
-        return -math.inf
-    ratio = (count + 1) / (len(descending) + 1) / alert_rate
-    excess_sum = np.sum(descending[:count] - descending[count])
-    return float(descending[count] + excess_sum * (ratio ** (1 / count) - 1))
-
-
 def choose_threshold(scores: Floats, alert_rate: float) -> float:
     """Return a value that at most `alert_rate` of future scores are expected to exceed.
 
     It lies between two distinct scores, so that no rounding error turns tied rows into alerts.
     """
+    if not (rank := math.floor(alert_rate * (len(scores) + 1) + _ROUNDING_MARGIN)):
+        # More than `alert_rate` of future scores would exceed even the highest one.
+        min_rate = Context(prec=2, rounding=ROUND_CEILING).divide(1, len(scores) + 1)
+        raise ConfigurationError(
+            f"a threshold for alert_rate={alert_rate:g} needs {math.ceil(1 / alert_rate) - 1} "
+            f"training and validation rows in the validation rows' class shares, received "
+            f"{len(scores)}; pass more rows, or alert_rate={min_rate:f} (--alert-rate) or higher"
+        )
     descending = np.sort(scores.astype(np.float64))[::-1]
-    if rank := math.floor(alert_rate * (len(scores) + 1) + _ROUNDING_MARGIN):
-        highest_excluded = descending[min(rank, len(scores)) - 1]
-    else:  # More than `alert_rate` of future scores would exceed even the highest one.
-        highest_excluded = max(descending[0], _extrapolate_threshold(descending, alert_rate))
+    highest_excluded = descending[min(rank, len(scores)) - 1]
     margin = _THRESHOLD_MARGIN * max(1.0, abs(highest_excluded))
     # Equal inputs can differ by rounding errors between batches.
     gaps = descending[descending > highest_excluded + margin / 100] - highest_excluded

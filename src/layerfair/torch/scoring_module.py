@@ -1,6 +1,5 @@
 """A classifier with a member's refit, calibration and threshold, as one exportable module."""
 
-import logging
 import math
 from collections.abc import Mapping
 from contextlib import ExitStack
@@ -24,8 +23,6 @@ from layerfair.scoring.scorer import BATCH_SIZE
 from layerfair.torch.labeled_rows import LabeledRows
 from layerfair.torch.modes import use_evaluation_mode
 from layerfair.torch.output_ranges import classify_output
-
-logger = logging.getLogger("layerfair.client")
 
 # With fewer expected alerts among the validation rows, the training rows help to set the threshold.
 _MIN_ALERT_COUNT = 20
@@ -158,14 +155,6 @@ class ScoringModule(nn.Module):
             indexes = select_representative_rows(training.labels, validation.labels)
             sample = np.concatenate([scores, np.diff(training_logits[indexes])[:, 0]])
         self.threshold = choose_threshold(sample, alert_rate)
-        if len(sample) < (min_count := math.ceil(1 / alert_rate) - 1):
-            logger.warning(
-                "the threshold is extrapolated from %d rows, and the share of alerts can differ "
-                "from alert_rate=%g, which needs %d rows",
-                len(sample),
-                alert_rate,
-                min_count,
-            )
         is_alert, is_positive = scores > self.threshold, validation.labels == 1
         probability = float(expit(self.slope * self.threshold + calibration.offsets[1]))
         recall = float(is_alert[is_positive].mean()) if is_positive.any() else None
