@@ -251,6 +251,35 @@ def test_variance_of_too_few_members_is_refused_with_their_ids(changes, member_i
         pool_tables(tables, numeric_columns=["x"])
 
 
+def count_refusals(member_count, change=list):
+    """Pool 200 columns of amounts with a Pareto tail. `change` applies to one member's values."""
+    generator, refusal_count = np.random.default_rng(0), 0
+    for _ in range(200):
+        first, *others = 10 * (1 + generator.pareto(1.1, (member_count, 300)))
+        try:
+            pool_tables([{"x": x} for x in (change(first), *others)], numeric_columns=["x"])
+        except RequestError:
+            refusal_count += 1
+    return refusal_count
+
+
+@pytest.mark.parametrize("member_count", [5, 12])
+def test_heavy_tail_is_rarely_refused(member_count):
+    assert count_refusals(member_count) <= 8
+
+
+@pytest.mark.parametrize(
+    ("change", "min_count"), [(lambda x: [*x, 1e8], 198), (lambda x: 100 * x, 170)]
+)
+def test_heavy_tail_excuses_neither_an_implausible_value_nor_a_wrong_unit(change, min_count):
+    assert count_refusals(5, change) >= min_count
+
+
+@mark_known_issue("the moments cannot tell the most extreme draws of a heavy tail from an error")
+def test_heavy_tail_is_never_refused():
+    check_promise(not count_refusals(3), "a column of genuine amounts was refused")
+
+
 def test_column_that_varies_at_too_few_members_is_withheld():
     tables = [{"x": [0] * 20, "y": 1}] * 4 + [{"x": [0, 73_500], "y": 1}]
     assert pool_tables(tables, numeric_columns=["x", "y"]).withheld_columns == ["x"]

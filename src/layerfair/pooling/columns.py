@@ -27,6 +27,10 @@ MAX_POOLED_CATEGORY_COUNT = 1_000_000
 # Fewer than the minimum of members may not multiply a standard deviation by more than this. The
 # other members need enough values to estimate theirs.
 _MAX_DEVIATION_RATIO, _MIN_OTHER_VALUE_COUNT = 10.0, 10
+# The limit for a heavy tail, which a Pareto tail of index 1.1 exceeds in about 1% of columns.
+_MAX_HEAVY_TAIL_RATIO = 100.0
+# Its signs: a variance of this many squared means, and members' variances that differ this much.
+_MIN_RELATIVE_VARIANCE, _MIN_VARIANCE_RATIO = 3.0, 2.0
 # Of a value that was stored as float32, and of a difference that should be 0.
 _RELATIVE_ROUNDING_ERROR, _ABSOLUTE_ROUNDING_ERROR = 2.0**-23, 1e-12
 
@@ -46,6 +50,25 @@ def _pool_moments(moments: NDArray[np.float64]) -> tuple[int, float, float]:
     mean_offset = math.fsum(counts * offsets) / count
     deviation_sum = math.fsum(deviation_sums + counts * (offsets - mean_offset) ** 2)
     return count, origin + mean_offset, deviation_sum / count
+
+
+def _compute_max_ratio(minority: NDArray[np.float64], others: NDArray[np.float64]) -> float:
+    """Return the factor by which `minority` may multiply the standard deviation of `others`.
+
+    It is higher if `others` show a heavy tail, of which a single value often sets the variance.
+    """
+    _, mean, variance = _pool_moments(others)
+    counts, means, _, deviation_sums = minority.T
+    # A wrong unit raises a member's sum by far more than its two largest values.
+    max_sums = _MAX_DEVIATION_RATIO * counts * abs(mean) + 2 * np.sqrt(deviation_sums)
+    variances = [total / count for count, _, _, total in others if total > 0]
+    if (counts * np.abs(means) > max_sums).any() or not variances:
+        return _MAX_DEVIATION_RATIO
+    # Neither sign suffices: a mean near 0 gives the first, and dissimilar members the second.
+    relative_variance = variance / max(mean**2, _ABSOLUTE_ROUNDING_ERROR**2)
+    variance_ratio = max(variances) / min(variances)
+    is_heavy = relative_variance > _MIN_RELATIVE_VARIANCE and variance_ratio > _MIN_VARIANCE_RATIO
+    return _MAX_HEAVY_TAIL_RATIO if is_heavy else _MAX_DEVIATION_RATIO
 
 
 class _NumericColumn:
@@ -87,8 +110,9 @@ class _NumericColumn:
         order = np.lexsort((self._member_ids, -mean_squares))
 
         def is_dominant(member_count: int) -> bool:
-            count, _, other_variance = _pool_moments(moments[order[member_count:]])
-            is_exceeded = variance > _MAX_DEVIATION_RATIO**2 * other_variance
+            minority, others = np.split(moments[order], [member_count])
+            count, _, other_variance = _pool_moments(others)
+            is_exceeded = variance > _compute_max_ratio(minority, others) ** 2 * other_variance
             return is_exceeded and count >= _MIN_OTHER_VALUE_COUNT
 
         max_count = min(min_member_count - 1, (self.member_count - 1) // 2)
