@@ -147,6 +147,25 @@ def test_decimal_mark_is_decided_across_blocks_and_by_other_columns(tmp_path):
         read_table(path, ["a"])
 
 
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        (["1.085;12.75", "1.102;3.20"], [1.085, 1.102]),
+        (["1,643;7", "2,59;7", "4,252;7"], [1.643, 2.59, 4.252]),
+        (["1.085;03.2024", "1.102;12.2024"], None),
+        (["1.085;10.45", "1.102;23.59"], None),
+        (["1.085;12.75", "1.102;3,20"], None),
+    ],
+)
+def test_three_decimals_are_read_if_the_table_shows_its_mark(tmp_path, rows, expected):
+    (path := tmp_path / "table.csv").write_text("\n".join(["rate;other", *rows]))
+    if expected is None:
+        with pytest.raises(ConfigurationError, match="is ambiguous"):
+            read_table(path, ["rate"])
+    else:
+        assert read_table(path, ["rate"])["rate"].tolist() == expected
+
+
 def test_file_that_is_marked_as_utf8_is_refused_with_another_encoding(tmp_path):
     (path := tmp_path / "table.csv").write_text(PLAIN, encoding="utf-8-sig")
     with pytest.raises(

@@ -2,11 +2,13 @@
 
 import csv
 import io
+from contextlib import suppress
 
 import numpy as np
 import pandas as pd
 import pytest
 from openpyxl import Workbook
+from support.known_issues import check_promise, mark_known_issue
 
 from layerfair.errors import ConfigurationError
 from layerfair.tables import read_table
@@ -215,6 +217,7 @@ def test_missing_value_of_the_only_column_is_a_record(tmp_path):
         ["ACH", 48.59, 7, "web", ""],
         ["PENDING", 999.5, "", "web", ""],
         ["", "", "", "wire", ""],
+        ["", 48.59, "", "web", ""],
         ["", "", "", "web", "rent"],
     ],
 )
@@ -222,6 +225,28 @@ def test_unusual_last_record_is_no_summary(tmp_path, last_row):
     rows = [[100 + i, i * 37 % 90 + 0.25, i % 7, "web", ["rent", ""][i % 2]] for i in range(200)]
     path = write_rows(tmp_path, [HEADER, *rows, last_row], ",")
     assert len(read_table(path, ["amount", "count"], ["merchant"])) == 201
+
+
+@pytest.mark.parametrize("value", [200, 44.25, 12_345.5])
+def test_unlabeled_footer_with_a_count_a_mean_or_another_sum_is_refused(tmp_path, value):
+    rows = [[100 + i, 44.25 + (-1) ** i * 30, i % 7, "web", "rent"] for i in range(200)]
+    with pytest.raises(ConfigurationError, match=r"row 202 .* looks like a summary"):
+        read_table(write_rows(tmp_path, [HEADER, *rows, ["", value, "", "", ""]], ","), ["amount"])
+
+
+def test_last_record_with_a_word_as_id_and_no_optional_cells_is_no_summary(tmp_path):
+    rows = [[key, 9.99, "web", *[""] * 6] for key in [*range(100, 111), "Pending"]]
+    header = ["id", "fee", "channel", *map("note{}".format, range(6))]
+    assert len(read_table(write_rows(tmp_path, [header, *rows], ","), ["fee"])) == 12
+
+
+@mark_known_issue("a mostly empty row with a new kind of text is taken for a note")
+def test_record_that_has_only_a_name_is_read(tmp_path):
+    rows = [[f"Shop {letter}", 5.5, "web"] for letter in "ABCDEF"]
+    path = write_rows(tmp_path, [["name", "amount", "channel"], *rows, ["Zed", "", ""]], ",")
+    with suppress(ConfigurationError):
+        rows = read_table(path, ["amount"])
+    check_promise(len(rows) == 7, "the table was refused")
 
 
 def test_row_of_means_is_refused(tmp_path):

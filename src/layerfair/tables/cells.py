@@ -17,6 +17,9 @@ from layerfair.tables.sheets import NumberCell
 MISSING_NUMBERS = ("", "na", "n/a", "#n/a", "nan", "null", "none")
 _INTEGER_AS_FLOAT = re.compile(r"(-?[0-9]+)\.0")
 _SEPARATORS = ",. '\u2019\u00a0\u202f"
+_TRAILING_ZERO = re.compile(r"[.,][0-9]{2}0\b")
+# No month, minute or recent year is such a pair of digits.
+_CENTS = re.compile(r"\.[6-9][0-9]$")
 _DIGIT_CLASSES = str.maketrans("23456789", "11111111")
 # A few mistyped cells must not decide the meaning of many ambiguous ones.
 _MIN_DECISIVE_SHARE = 0.02
@@ -57,10 +60,25 @@ def _classify_number(text: str) -> _Kind:
     return _Kind.AMBIGUOUS if "." in text or "," in text else _Kind.INTEGER
 
 
-def has_decimal_commas(cells: Sequence[str]) -> bool:
+def _has_decimal_commas(cells: Sequence[str]) -> bool:
     """Return whether the cells are numbers, and only a decimal comma can explain them."""
     kinds = {_classify_number(cell.translate(_DIGIT_CLASSES)) for cell in cells}
     return _Kind.COMMA in kinds and not kinds & {_Kind.POINT, _Kind.INVALID}
+
+
+def _has_decimal_points(cells: Sequence[str]) -> bool:
+    """Return whether the cells are numbers with a point, and no dates, times or versions."""
+    kinds = {_classify_number(cell.translate(_DIGIT_CLASSES)) for cell in cells}
+    # A workbook's number is displayed with a point in every locale.
+    texts = [cell for cell in cells if not isinstance(cell, NumberCell)]
+    return not kinds & {_Kind.COMMA, _Kind.INVALID} and any(map(_CENTS.search, texts))
+
+
+def may_be_localized(columns: Sequence[Sequence[str]], delimiter: str | None) -> bool:
+    """Return whether a sample of all columns, also unrequested ones, leaves the point in doubt."""
+    if any(map(_has_decimal_commas, columns)):
+        return True
+    return delimiter != "," and not any(map(_has_decimal_points, columns))
 
 
 def _convert_numbers(text: str, is_selected: NDArray[np.bool_], decimal: str) -> NDArray[Any]:
@@ -83,7 +101,7 @@ class NumberColumn:
         self.counts = Counter[int]()
         self.examples: dict[int, tuple[object, str]] = {}
         """The row and text of the first cell of each kind."""
-        self.has_commas = False
+        self.has_commas = self.has_ambiguous_zeros = False
         self._blocks: dict[str, list[NDArray[np.float64]]] = {".": [], ",": []}
 
     def add_values(self, values: NDArray[np.float64]) -> None:
@@ -112,6 +130,7 @@ class NumberColumn:
         values[is_number] = _convert_numbers(text, is_number, mark)
         other_mark, other_values = ".,".replace(mark, ""), values
         if (is_ambiguous := kinds == _Kind.AMBIGUOUS).any():
+            self.has_ambiguous_zeros |= bool(_TRAILING_ZERO.search(text))
             other_values = values.copy()
             other_values[is_ambiguous] = _convert_numbers(text, is_ambiguous, other_mark)
         self._blocks[mark].append(values)
@@ -146,6 +165,8 @@ def choose_decimal_mark(columns: Sequence[NumberColumn], is_localized: bool) -> 
     if not counts[_Kind.AMBIGUOUS] or not (is_localized or any(c.has_commas for c in columns)):
         return "."
     problem = "is ambiguous; name the decimal mark with --decimal or decimal="
+    # A writer that omits trailing zeros explains a single decisive cell, such as 2.59 for 2.590.
+    is_trimmed = not any(column.has_ambiguous_zeros for column in columns)
     if counts[_Kind.POINT] and counts[_Kind.COMMA]:
         examples = [
             next(f"{c.examples[kind][1]!r:.40} in {c.name!r}" for c in columns if c.counts[kind])
@@ -153,7 +174,8 @@ def choose_decimal_mark(columns: Sequence[NumberColumn], is_localized: bool) -> 
         ]
         problem = f"is ambiguous beside {' and '.join(examples)}; use one decimal mark in the table"
     elif counts[_Kind.POINT] + counts[_Kind.COMMA] >= max(
-        min(2, counts[_Kind.AMBIGUOUS]), _MIN_DECISIVE_SHARE * counts[_Kind.AMBIGUOUS]
+        min(1 if is_trimmed else 2, counts[_Kind.AMBIGUOUS]),
+        _MIN_DECISIVE_SHARE * counts[_Kind.AMBIGUOUS],
     ):
         return "," if counts[_Kind.COMMA] else "."
     column = next(column for column in columns if column.counts[_Kind.AMBIGUOUS])

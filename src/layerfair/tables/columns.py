@@ -15,7 +15,7 @@ from layerfair.tables.cells import (
     NumberColumn,
     choose_decimal_mark,
     create_cell_error,
-    has_decimal_commas,
+    may_be_localized,
     parse_categories,
 )
 from layerfair.tables.records import iterate_records
@@ -126,13 +126,13 @@ def read_sheet_columns(sheet: Sheet, request: ColumnRequest) -> Columns:
     columns = [NumberColumn(name, request.decimal) for name in request.numeric]
     categories: dict[str, list[str]] = {name: [] for name in request.categorical}
     texts: dict[str, list[str]] = {name: [] for name in request.verbatim}
-    records, is_localized = iterate_records(sheet), sheet.delimiter != ","
+    records, is_localized = iterate_records(sheet), False
     row_blocks, layout, codes = [np.empty(0, np.int64)], RowLayout(), dict[str, str]()
     while block := list(islice(records, _BLOCK_ROW_COUNT)):
         numbers, rows = zip(*block, strict=True)
         grid = np.array(rows, object)
-        if len(row_blocks) == 1:  # Columns that are not requested can also show the locale.
-            is_localized = is_localized or any(map(has_decimal_commas, grid.T))
+        if len(row_blocks) == 1:
+            is_localized = may_be_localized(grid.T.tolist(), sheet.delimiter)
         cells = {name: grid[:, index].tolist() for name, index in indexes.items()}
         for name in cells if sheet.delimiter is None else ():
             _check_formulas(name, numbers, cells[name])

@@ -21,6 +21,7 @@ _MEAN_TOLERANCE = 1e-3  # In standard deviations.
 _MIN_TERM_COUNT, _MIN_LONG_TERM_COUNT, _MIN_RESOLUTION_MULTIPLE = 3, 10, 1000
 _MAX_FRACTION_RESOLUTION = 0.01  # Few values lie further apart than their last digit.
 _MAX_RARE_SHARE = 0.01
+_MAX_COMMON_EMPTY_SHARE = 0.75  # A record usually lacks the cell of an emptier column.
 _CODE, _WORDS, _OTHER = range(3)
 _FOOTER_ROW_COUNT, _MIN_ROW_COUNT_ABOVE_FOOTER = 3, 20
 
@@ -94,7 +95,7 @@ def find_summary_row(columns: Collection[NDArray[np.float64]], layout: RowLayout
     is_outer = is_footer | (indexes == 0)
     tested_counts, match_counts, dominant_counts = np.zeros((3, 3, row_count), np.int16)
     is_improbable = np.zeros((3, row_count), bool)
-    is_summary, is_largest, is_mean = np.zeros((3, row_count), bool)
+    is_summary, is_largest, is_mean, is_count = np.zeros((4, row_count), bool)
     has_number = np.full(row_count, not columns)
     for column in columns:
         magnitudes = np.abs(values := np.nan_to_num(column))
@@ -127,16 +128,20 @@ def find_summary_row(columns: Collection[NDArray[np.float64]], layout: RowLayout
         spread = values[is_present].std() if is_present.any() else 0
         means = sums / max(1, is_present.sum() - 1)
         is_mean |= is_fractional & is_long & (np.abs(values - means) < _MEAN_TOLERANCE * spread)
+        is_count |= values == row_count - 1
         is_largest |= is_dominant & (term_counts >= 2)
     is_improbable |= (dominant_counts >= 2) & (is_outer | has_empty_cell)
     is_summary |= (is_improbable & (2 * match_counts >= tested_counts)).any(axis=0)
     if has_code.sum() >= _MIN_LONG_TERM_COUNT:  # Such a label is no code.
         is_summary[list(layout.labels)] |= ~is_empty[list(layout.labels), 0]
     # A footer can also hold means, counts, or the sums of other rows than the file has.
-    is_sparse = (3 * gap_counts >= column_count) | (2 * is_empty.sum(axis=1) > column_count)
+    is_common = is_empty.mean(axis=0) < _MAX_COMMON_EMPTY_SHARE
+    is_sparse = 2 * is_empty[:, is_common].sum(axis=1) > is_common.sum()
+    is_sparse |= 3 * gap_counts >= column_count
     is_summary |= is_footer & ((is_marked & is_mean) | (is_labeled & is_sparse & has_number))
     is_total = np.isin(indexes, list(layout.labels))
     is_summary |= is_footer & is_total & (is_largest | (gap_counts > 0))
-    if row_count > _MIN_ROW_COUNT_ABOVE_FOOTER and is_empty[-1, 0] and has_number[-1]:
+    is_unusual = not columns or is_largest[-1] or is_mean[-1] or is_count[-1]
+    if row_count > _MIN_ROW_COUNT_ABOVE_FOOTER and is_empty[-1, 0] and is_unusual:
         is_summary[-1] |= gap_counts[-1] >= max(2, column_count / 3)
     return int(np.argmax(is_summary)) if is_summary.any() else None
