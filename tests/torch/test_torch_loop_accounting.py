@@ -89,8 +89,12 @@ def test_islice_and_zip_end_the_loop_like_break(tmp_path, monkeypatch, limit_rou
     assert [upload["0.bias"][0] for upload in uploads] == pytest.approx([1, 3])
 
 
-@pytest.mark.parametrize("is_update_saved", [False, True])
-def test_an_interrupted_round_is_kept_or_repeated_whole(tmp_path, monkeypatch, is_update_saved):
+@pytest.mark.parametrize(
+    ("is_update_saved", "has_opacus"), [(False, False), (True, False), (True, True)]
+)
+def test_an_interrupted_round_is_kept_or_repeated_whole(
+    tmp_path, monkeypatch, is_update_saved, has_opacus
+):
     def run_round():
         model = create_model()
         for _ in adapter.iterate_rounds(kit_directory, model, evaluate, once=True, **options):
@@ -110,6 +114,7 @@ def test_an_interrupted_round_is_kept_or_repeated_whole(tmp_path, monkeypatch, i
         with pytest.raises(KeyboardInterrupt):
             run_round()
         monkeypatch.undo()
+        monkeypatch.setattr("layerfair.torch.local_model.may_start_opacus", lambda: has_opacus)
         run_round()
         adapter.load_latest_model(kit_directory, model := create_model(), **options)
     assert torch.equal(model[2].bias, create_model()[2].bias + 1)

@@ -197,9 +197,13 @@ class _MemberLoop:
         else:
             delete_staged_tensors(self.client.transport.state_directory)
         discard_disclosing_update(
-            self._outbox_path, self.client.upload_dtype, self.counter.is_private(), self.local_model
+            self._outbox_path,
+            self.client.upload_dtype,
+            self.counter.is_private(),
+            self.local_model.is_local,
         )
-        self._send_saved_update()
+        if not self._must_hold_saved_update():
+            self._send_saved_update()
         status = self.client.get_status()
         self.references.withdraw_if_disallowed()
         version = status["published_version"]
@@ -271,6 +275,29 @@ class _MemberLoop:
                 return
             if counter.is_exhausted() and not counter.has_pending_update(version):
                 version -= 1  # The last update was refused, so no later version may follow.
+
+    def _must_hold_saved_update(self) -> bool:
+        """Only a training shows whether the body starts Opacus, and no upload can be withdrawn."""
+        return (
+            self._outbox_path.exists()
+            and not load_update(self._outbox_path, self.client.upload_dtype).is_private
+            and self.local_model.may_become_private()
+        )
+
+    def _resolve_held_update(self, base: Model) -> bool:
+        """Return True if it replaces the training that has just ended. Otherwise delete it."""
+        if not self._outbox_path.exists():
+            return False
+        held = load_update(self._outbox_path, self.client.upload_dtype).base
+        if self.counter.is_private():
+            reason = "it is not known to have the noise of Opacus"
+        elif (held.version, held.digest) != (base.version, base.digest):
+            reason = f"that of version {base.version} supersedes it"
+        else:
+            return True
+        logger.warning("discarding the unsent update of version %d: %s", held.version, reason)
+        delete_file(self._outbox_path)
+        return False
 
     def _has_contributed(self, status: Mapping[str, Any]) -> bool:
         """A revocation rejects an update at once, so a member that is added again owes another."""
@@ -349,6 +376,9 @@ class _MemberLoop:
         """
         try:
             trained = self.local_model.get_weights()
+            if self._resolve_held_update(base):  # The local tensors already have its training.
+                self.local_model.discard_training()
+                return
             self.local_model.stage_training()
             self._write_outbox(base, trained, evaluation)
         except DivergedUpdateError as error:
