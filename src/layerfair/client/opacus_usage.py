@@ -42,7 +42,7 @@ def _iterate_imported_names() -> Iterator[str]:
 
 def _list_program_files() -> set[Path]:
     """Return the files of the loaded modules that are not installed libraries."""
-    library_directories = [
+    library_directories: list[str | Path] = [
         Path(__file__).parents[1],
         sysconfig.get_path("stdlib"),
         site.getusersitepackages(),
