@@ -6,6 +6,7 @@ The overdue members form groups of ten with similar inputs. No server runs.
 """
 
 import argparse
+import resource
 import tempfile
 import time
 from contextlib import contextmanager
@@ -16,6 +17,7 @@ import numpy as np
 import torch
 from torch import nn
 
+from layerfair.aggregation.ranks import compute_outlier_limit
 from layerfair.client.download import view_model
 from layerfair.protocol.stand_in import StandInRequest
 from layerfair.protocol.stand_in_tasks import StandInTask
@@ -47,6 +49,15 @@ def publish_model(module, directory):
     return view_model(0, "", np.fromfile(directory / "published", np.uint8), flags)
 
 
+def perturb_weights(model, generator):
+    """Return a version that has left the release, or every member's step would be zero."""
+    weights = {
+        name: array + 1e-3 * generator.standard_normal(array.shape, np.float32)
+        for name, array in model.published_weights.items()
+    }
+    return replace(model, published_weights=weights)
+
+
 def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -54,10 +65,14 @@ def main():
     parser.add_argument("--members", type=int, default=600)
     parser.add_argument("--overdue", type=int, default=60)
     parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("--width", type=int, default=WIDTH)
+    parser.add_argument("--output", type=Path, help="write the update file, for a comparison")
     arguments = parser.parse_args()
+    width = arguments.width
+    torch.manual_seed(0)
     torch.set_num_threads(arguments.threads)
-    blocks = (Block(WIDTH, WIDTH) for _ in range(BLOCK_COUNT))
-    module = nn.Sequential(nn.Linear(FEATURE_COUNT, WIDTH), *blocks, nn.Linear(WIDTH, 2))
+    blocks = (Block(width, width) for _ in range(BLOCK_COUNT))
+    module = nn.Sequential(nn.Linear(FEATURE_COUNT, width), *blocks, nn.Linear(width, 2))
     with tempfile.TemporaryDirectory() as directory, print_duration("Saving the model"):
         model = publish_model(module, Path(directory))
     generator = np.random.default_rng(0)
@@ -74,15 +89,20 @@ def main():
         files[f"{index:04d}"] = encode_reference(replace(reference, quantiles=shifted))
     member_ids = list(files)
     weights = dict.fromkeys(member_ids[: arguments.overdue], 1.0)
-    request = StandInRequest(0, weights, tuple(member_ids[arguments.overdue :]))
+    outlier_limit = compute_outlier_limit(arguments.members)
+    request = StandInRequest(0, weights, tuple(member_ids[arguments.overdue :]), outlier_limit)
     task, solver = StandInTask(request, "", dict.fromkeys(files, "id"), {}, "", 0), TaskSolver()
     with print_duration("Reading the references, and selecting the members"):
         solver.add_files(task, files, {})
         solver.select_members(task)
     with print_duration("Their targets, once per absence"):
         solver.add_targets(model, lambda *_: True)
+    version = perturb_weights(model, generator)
     with print_duration("The stand-in update"):
-        result, content = solver.solve_task(task, model)
+        result, content = solver.solve_task(task, version)
+    print(f"Peak memory: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6:.2f} GB")
+    if arguments.output:
+        arguments.output.write_bytes(content)
     print(f"Represented members: {len(result.summary.member_ids)}")
     sizes = len(model.program), len(files[member_ids[0]]), len(content)
     print("Bytes: {:,} of program, {:,} in a reference, {:,} in the update".format(*sizes))
