@@ -5,14 +5,21 @@ from dataclasses import dataclass
 
 from layerfair.compute.disk_reserve import get_candidate_bytes, get_model_size, get_round_bytes
 from layerfair.compute.row_objects import get_row_size
+from layerfair.coordinator.stand_ins import find_worker_obstacle
 from layerfair.errors import RequestError, UnavailableError
+from layerfair.protocol.stand_in_tasks import MAX_CONCURRENT_MEMBER_BYTES
 from layerfair.server.node import Node
-from layerfair.server.worker_counts import choose_compute_worker_count
+from layerfair.server.worker_counts import choose_compute_worker_count, choose_stand_in_thread_count
 from layerfair.tensors import ModelSchema
 
 _WORKER_BYTES = 64 << 20
 # The latest two versions, and the one that a round builds.
 _CACHED_MODEL_COUNT = 3
+# Measurements: journal/stand-in-speed.md.
+_PYTORCH_BYTES = 300 << 20
+# The version, its trainable copy, the sum, and one member's gradients and activations.
+_STAND_IN_MODEL_COUNT = 5
+_STAND_IN_THREAD_MODEL_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -34,10 +41,27 @@ class ModelLoad:
         )
 
     def estimate_memory_bytes(self, node: Node) -> int:
-        """Of one server: its layers' Gram matrices, a solve and the compute workers."""
+        """Of one server: its layers' Gram matrices, a solve and all workers."""
         layer_count = -(-len(self.schema.layers) // node.table.majority_count)
         worker_count = choose_compute_worker_count(node.config, self.schema)
-        return (2 * layer_count + 4) * self.member_count**2 + worker_count * _WORKER_BYTES
+        return (
+            (2 * layer_count + 4) * self.member_count**2
+            + worker_count * _WORKER_BYTES
+            + self._estimate_stand_in_bytes(node)
+        )
+
+    def _estimate_stand_in_bytes(self, node: Node) -> int:
+        """Any server may become the coordinator, which runs the stand-in worker."""
+        if find_worker_obstacle(self.schema):
+            return 0
+        model_bytes = get_model_size(self.schema)
+        added_thread_count = choose_stand_in_thread_count(node.config) - 1
+        thread_bytes = added_thread_count * _STAND_IN_THREAD_MODEL_COUNT * model_bytes
+        return (
+            _PYTORCH_BYTES
+            + _STAND_IN_MODEL_COUNT * model_bytes
+            + min(thread_bytes, MAX_CONCURRENT_MEMBER_BYTES)
+        )
 
 
 def _format_bytes(byte_count: int) -> str:

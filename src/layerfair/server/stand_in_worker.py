@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import os
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -13,7 +15,6 @@ import numpy as np
 
 from layerfair._support.channel import Channel
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever
-from layerfair._support.cpus import count_usable_cpus
 from layerfair.client.download import Model, view_model
 from layerfair.config import ServerConfig
 from layerfair.coordinator.stand_ins import find_worker_obstacle
@@ -32,6 +33,7 @@ from layerfair.server import stand_in_store
 from layerfair.server.model_context import ModelContext, open_model_context
 from layerfair.server.node import open_node
 from layerfair.server.references import store_targets
+from layerfair.server.worker_counts import choose_stand_in_thread_count
 from layerfair.tensors import ModelSchema
 from layerfair.tls.contexts import reload_certificates
 
@@ -47,6 +49,8 @@ _RETRY_SECONDS = 0.2
 _MAX_RETRY_SECONDS = 60.0
 # The import of PyTorch and the computation run in a thread, and do not block the event loop.
 _MAX_BLOCKED_CPU_SECONDS = 60.0
+# A task gets a tenth of a core that a round's compute worker needs, and all of an idle one.
+_NICE_INCREMENT = 15
 
 
 async def supervise_stand_in_worker(context: ModelContext) -> None:
@@ -87,6 +91,7 @@ async def _serve_tasks(
     store = open_model_store(node.metadata, model_name)
     context = open_model_context(node, schema, schema_version, store)
     runner = await asyncio.to_thread(_create_runner, config)
+    loop, executor = asyncio.get_running_loop(), _create_task_executor()
 
     async def complete_tasks() -> None:
         while True:
@@ -100,9 +105,9 @@ async def _serve_tasks(
     ) -> None:
         if published.lineage.schema_version != context.schema_version:
             raise UnavailableError("the model is being replaced")
-        store = _ServerTaskStore(asyncio.get_running_loop(), context, task, published, release)
+        store = _ServerTaskStore(loop, context, task, published, release)
         try:
-            await asyncio.to_thread(runner.complete_task, task, store)
+            await loop.run_in_executor(executor, runner.complete_task, task, store)
         except UnavailableError:
             raise
         except Exception as error:  # Another attempt on this version would fail in the same way.
@@ -119,14 +124,20 @@ async def _serve_tasks(
     )
 
 
+def _create_task_executor() -> ThreadPoolExecutor:
+    """Linux keeps a priority for each thread, which its new threads inherit.
+
+    The event loop keeps the normal one, because it renews leases and serves the watchdog.
+    """
+    return ThreadPoolExecutor(1, initializer=os.nice, initargs=(_NICE_INCREMENT,))
+
+
 def _create_runner(config: ServerConfig) -> "TaskRunner":
     import torch
 
     from layerfair.torch.worker.task_runner import TaskRunner
 
-    torch.set_num_threads(
-        max(1, min(config.cpu_count or count_usable_cpus(), count_usable_cpus()) // 2)
-    )
+    torch.set_num_threads(choose_stand_in_thread_count(config))
     return TaskRunner()
 
 

@@ -18,6 +18,10 @@ def choose_http_worker_count(config: ServerConfig) -> int:
     return config.http_worker_count or min(_MAX_HTTP_WORKERS, max(1, _count_cpus(config) // 2))
 
 
+def choose_stand_in_thread_count(config: ServerConfig) -> int:
+    return max(1, _count_cpus(config) // 2)
+
+
 def choose_compute_worker_count(config: ServerConfig, schema: ModelSchema) -> int:
     """Return the number for one model. Each model has its own workers."""
     useful_count = max(2, schema.coordinate_count // (len(config.servers) * _MIN_WORKER_VALUES))
