@@ -60,7 +60,7 @@ class MemoryStore:
         return True
 
     def store_result(self, result, content):
-        self.poll_count += len(result.summary.member_ids)  # The second pass makes no polls.
+        self.poll_count += len(result.summary.member_ids)  # A second pass would make no polls.
         self.results.append((result.summary, self.version - result.summary.base_version))
 
 

@@ -16,6 +16,8 @@ UPDATE_PATH = "/v1/admin/stand-in/updates/{version}"
 # The body of a result starts with a `StandInResult` of this many bytes. An update file follows.
 RESULT_SIZE_HEADER = "Layerfair-Result-Size"
 MAX_REFERENCE_COUNT = 64
+# For the gradients and activations of the members that a worker computes at once, if several.
+MAX_CONCURRENT_MEMBER_BYTES = 2**30
 # In the header of the initial model and of every version: the text of `torch.program.Program`.
 PROGRAM_METADATA_KEY = "layerfair.program"
 _MAX_PROGRAM_JSON_BYTES = 64 << 20

@@ -1,6 +1,6 @@
 """Compute the stand-in update: one distillation step toward the overdue members' targets.
 
-Measurements: journal/long-absence-designs.md.
+Measurements: journal/long-absence-designs.md and journal/stand-in-speed.md.
 """
 
 import math
@@ -21,17 +21,20 @@ from layerfair.tensors.reference_file import (
     Reference,
     hash_counters,
 )
+from layerfair.tensors.stand_in_sum import Gradients, GradientSum, compute_norm
 from layerfair.tensors.stand_in_targets import Targets, compute_row_seed, compute_targets
 
-# By tensor name. A tensor that is left out has a gradient of zero.
-Gradients = dict[str, NDArray[np.float32]]
 # Maps the gradient of a scalar with respect to the outputs to that of the trainable tensors.
 Backward = Callable[[NDArray[np.float32]], Mapping[str, NDArray[Any]]]
 # Runs the model in evaluation mode. Each `Backward` is called at most once.
 Forward = Callable[[Inputs], tuple[NDArray[Any], Backward]]
+# Like `map`, for one iterable.
+MapFunction = Callable[[Callable[[Any], Any], Iterable[Any]], Iterator[Any]]
 
 # Bound on the longest steps of the members, relative to the next one's.
 _MAX_LENGTH_RATIO = 2.0
+# Subtracting a step that exceeds the limit by more would leave its rounding errors in the sum.
+_MAX_CORRECTED_RATIO = 16.0
 # The row's length in Polyak steps. It has only a small weight in the aggregator's mean.
 _POLYAK_STEP_COUNT = 4.0
 # Of a member's outputs with its targets. Below it, absent groups lost several points of accuracy.
@@ -51,6 +54,16 @@ class StandIn:
     encoding: Encoding | None = None
     # Those of `summary.member_ids` whose targets the version has left despite earlier stand-ins.
     diverged_member_ids: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class _Measurement:
+    """The `norm` of a member's gradient, and the `length` of its Polyak step before the limit."""
+
+    member_id: str
+    norm: float
+    length: float
+    correlation: float
 
 
 def compute_missing_targets(
@@ -73,53 +86,67 @@ def compute_stand_in(
     targets: Mapping[str, Targets],
     forward: Forward,
     member_ids: Iterable[str] | None = None,
+    map_members: MapFunction = map,
 ) -> StandIn:
     """Return the update for the members of `targets`, given the `forward` pass of the version.
 
-    `member_ids` selects some of them. It is consumed during the first of two equally long passes,
-    so an iterator can end it by the time. Memory holds two gradients at a time.
+    `member_ids` selects some of them. It is consumed as they are differentiated, so an iterator can
+    end the work by the time. `map_members` may call `forward` concurrently, and keeps the order.
     """
-
-    def differentiate(member_id: str) -> tuple[float, float, Gradients]:
-        reference, seed = references[member_id], compute_row_seed(member_id)
-        return _differentiate(reference, targets[member_id], seed, request.version, forward)
-
-    measurements: dict[str, tuple[float, float]] = {}
-    correlations: dict[str, float] = {}
     failures: dict[str, str] = {}
-    for member_id in targets if member_ids is None else member_ids:
+
+    def differentiate(member_id: str) -> tuple[_Measurement, Gradients]:
+        reference, seed = references[member_id], compute_row_seed(member_id)
+        divergence, correlation, gradients = _differentiate(
+            reference, targets[member_id], seed, request.version, forward
+        )
+        if not math.isfinite(divergence + (norm := compute_norm(gradients))):
+            raise ValueError(f"the divergence is {divergence} and its gradient's norm {norm}")
+        # Each member's own Polyak step counts. Extreme inputs have steep gradients, so short steps.
+        length = divergence / norm if norm else 0.0
+        return _Measurement(member_id, norm, length, correlation), gradients
+
+    def try_differentiate(member_id: str) -> tuple[_Measurement, Gradients] | None:
         with _record_failure(failures, member_id):
-            divergence, correlations[member_id], gradients = differentiate(member_id)
-            if not math.isfinite(divergence + (norm := _compute_norm(gradients))):
-                raise ValueError(f"the divergence is {divergence} and its gradient's norm {norm}")
-            measurements[member_id] = divergence, norm
-    measurements = dict(sorted(measurements.items()))
-    summary = StandInSummary(request.version, tuple(measurements))
-    if not measurements:
+            return differentiate(member_id)
+        return None
+
+    def add_step(member: _Measurement, gradients: Gradients, length: float) -> None:
+        weight = request.overdue_weights[member.member_id] * length
+        total.add_gradients(gradients, weight / member.norm if member.norm else 0.0)
+
+    # The limit on the lengths is final only after the last member. Each step is added with the
+    # limit of the members so far, and only those whose length then changes are computed again.
+    total, members, lengths, added_lengths = GradientSum(), [], [], {}
+    member_ids = sorted(targets) if member_ids is None else member_ids
+    for member, gradients in filter(None, map_members(try_differentiate, member_ids)):
+        members.append(member)
+        lengths.append(member.length)
+        added_lengths[member.member_id] = min(member.length, _compute_max_length(request, lengths))
+        add_step(member, gradients, added_lengths[member.member_id])
+        del gradients  # The next member needs its memory.
+    summary = StandInSummary(request.version, tuple(sorted(added_lengths)))
+    if not members:
         return StandIn(summary, {}, failures)
 
-    divergences, norms = np.array(list(measurements.values())).T
-    weights = np.array([request.overdue_weights[member_id] for member_id in measurements])
-    # Each member's own Polyak step counts. Extreme inputs have steep gradients, and so short steps.
-    inverse_norms = np.divide(1, norms, out=np.zeros_like(norms), where=norms > 0)
-    lengths = _limit_lengths(request, divergences * inverse_norms)
-    weights *= lengths * inverse_norms
-    weights /= weights.sum() or 1.0
-    delta: Gradients = {}
-    for member_id, weight in zip(measurements, weights.tolist(), strict=True):
-        *_, gradients = differentiate(member_id)
-        for name, gradient in gradients.items():
-            delta[name] = delta.get(name, 0) + np.float32(weight) * gradient
-    divergence = float(weights @ (lengths * norms))
+    max_length = _compute_max_length(request, lengths)
+    if max(added_lengths.values()) > _MAX_CORRECTED_RATIO * max_length:
+        total.clear_values()
+        added_lengths = dict.fromkeys(added_lengths, 0.0)
+    final_lengths = {member.member_id: min(member.length, max_length) for member in members}
+    changed_ids = [key for key, length in final_lengths.items() if length != added_lengths[key]]
+    for member, gradients in map_members(differentiate, changed_ids):
+        key = member.member_id
+        add_step(member, gradients, final_lengths[key] - added_lengths[key])
+        del gradients
     # Polyak's step needs no learning rate. The aggregator limits it by the live updates' norms.
-    if norm := _compute_norm(delta):
-        length = min(_POLYAK_STEP_COUNT * divergence / norm, MAX_DELTA_MAGNITUDE / 2)
-        delta = {
-            name: (values.astype(np.float64) * (-length / norm)).astype(np.float32)
-            for name, values in delta.items()
-        }
-    diverged_ids = tuple(key for key in measurements if correlations[key] < _MIN_CORRELATION)
-    return StandIn(summary, delta, failures, diverged_member_ids=diverged_ids)
+    if norm := compute_norm(delta := total.values):
+        divergence = sum(request.overdue_weights[k] * n**2 for k, n in final_lengths.items())
+        length = min(_POLYAK_STEP_COUNT * divergence / total.scale / norm, MAX_DELTA_MAGNITUDE / 2)
+        for values in delta.values():
+            values[...] = values.astype(np.float64) * (-length / norm)
+    diverged_ids = sorted(m.member_id for m in members if m.correlation < _MIN_CORRELATION)
+    return StandIn(summary, delta, failures, diverged_member_ids=tuple(diverged_ids))
 
 
 def compute_divergence(
@@ -188,13 +215,7 @@ def _compute_log_softmax(logits: NDArray[np.float64]) -> NDArray[np.float64]:
     return np.asarray(logits - np.log(np.exp(logits).sum(axis=1, keepdims=True)))
 
 
-def _compute_norm(gradients: Gradients) -> float:
-    return math.sqrt(
-        sum(np.square(values, dtype=np.float64).sum() for values in gradients.values())
-    )
-
-
-def _limit_lengths(request: StandInRequest, lengths: NDArray[np.float64]) -> NDArray[np.float64]:
+def _compute_max_length(request: StandInRequest, lengths: list[float]) -> float:
     """Limit as many as may be dishonest, and at most half. Short ones then cannot set the limit."""
     count = min(request.max_outlier_count, len(lengths) // 2)
-    return np.asarray(np.minimum(lengths, _MAX_LENGTH_RATIO * np.sort(lengths)[-1 - count]))
+    return _MAX_LENGTH_RATIO * float(np.sort(lengths)[-1 - count])

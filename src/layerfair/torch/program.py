@@ -41,6 +41,20 @@ _MAX_TEXT_BYTES = 1 << 20
 _GET_ITEM = "getitem"
 _ENUM_TYPES = (torch.dtype, torch.layout, torch.memory_format)
 
+OperatorLookup = Callable[[str], Callable[..., Any]]
+
+
+def get_operator(name: str) -> Callable[..., Any]:
+    if name == _GET_ITEM:
+        return operator.getitem
+    packet_name, _, overload_name = name.removeprefix("aten.").partition(".")
+    overload = getattr(getattr(torch.ops.aten, packet_name, None), overload_name, None)
+    if not isinstance(overload, torch._ops.OpOverload) or any(
+        argument.name == "filename" for argument in overload._schema.arguments
+    ):
+        raise InvalidModelError(f"a program cannot use the operator {name!r:.80}")
+    return overload
+
 
 @dataclass(frozen=True)
 class Program:
@@ -60,7 +74,19 @@ class Program:
     output: str
     format_version: int = _FORMAT_VERSION
 
-    def compute_outputs(self, weights: Mapping[str, torch.Tensor], inputs: Tensors) -> torch.Tensor:
+    def create_zero_inputs(self) -> Tensors:
+        """Return one row for each input."""
+        return {
+            name: torch.zeros(1, *shape, dtype=_decode_argument(dtype, {}))
+            for name, dtype, shape in self.inputs.values()
+        }
+
+    def compute_outputs(
+        self,
+        weights: Mapping[str, torch.Tensor],
+        inputs: Tensors,
+        look_up_operator: OperatorLookup = get_operator,
+    ) -> torch.Tensor:
         """Run any number of rows, in batches of `row_count`."""
         expected = {name: tuple(shape) for name, _, shape in self.inputs.values()}
         if (received := {n: tuple(t.shape[1:]) for n, t in inputs.items()}) != expected:
@@ -70,13 +96,22 @@ class Program:
             )
         count = len(next(iter(inputs.values())))
         batches = [
-            self._run_batch(weights, inputs, torch.arange(start, start + self.row_count) % count)
+            self._run_batch(
+                weights,
+                inputs,
+                torch.arange(start, start + self.row_count) % count,
+                look_up_operator,
+            )
             for start in range(0, count, self.row_count)
         ]
         return torch.cat(batches)[:count]
 
     def _run_batch(
-        self, weights: Mapping[str, torch.Tensor], inputs: Tensors, row_indexes: torch.Tensor
+        self,
+        weights: Mapping[str, torch.Tensor],
+        inputs: Tensors,
+        row_indexes: torch.Tensor,
+        look_up_operator: OperatorLookup,
     ) -> torch.Tensor:
         values: dict[str, Any] = {key: weights[name] for key, name in self.weights.items()}
         for key, (name, dtype, _) in self.inputs.items():
@@ -84,24 +119,12 @@ class Program:
         for key, (dtype, shape, items) in self.constants.items():
             values[key] = torch.tensor(items, dtype=_decode_argument(dtype, {})).reshape(shape)
         for key, (name, args, kwargs) in self.operations.items():
-            values[key] = _get_operator(name)(
+            values[key] = look_up_operator(name)(
                 *_decode_argument(args, values),
                 **{keyword: _decode_argument(item, values) for keyword, item in kwargs.items()},
             )
         output: torch.Tensor = values[self.output]
         return output
-
-
-def _get_operator(name: str) -> Callable[..., Any]:
-    if name == _GET_ITEM:
-        return operator.getitem
-    packet_name, _, overload_name = name.removeprefix("aten.").partition(".")
-    overload = getattr(getattr(torch.ops.aten, packet_name, None), overload_name, None)
-    if not isinstance(overload, torch._ops.OpOverload) or any(
-        argument.name == "filename" for argument in overload._schema.arguments
-    ):
-        raise InvalidModelError(f"a program cannot use the operator {name!r:.80}")
-    return overload
 
 
 def _encode_argument(value: object) -> Any:
@@ -172,9 +195,7 @@ def _trace_program(call: _NamedCall, inputs: Tensors, weights: Mapping[str, Any]
             raise InvalidModelError(f"the model file lacks tensor {name!r}")
     for node in exported.graph.nodes:
         if node.op not in ("placeholder", "output") and "_assert" not in str(node.target):
-            _get_operator(
-                name := _GET_ITEM if node.target is operator.getitem else str(node.target)
-            )
+            get_operator(name := _GET_ITEM if node.target is operator.getitem else str(node.target))
             kwargs = {keyword: _encode_argument(item) for keyword, item in node.kwargs.items()}
             program.operations[node.name] = name, _encode_argument(node.args), kwargs
     return program
@@ -229,10 +250,7 @@ def _infer_example_inputs(module: nn.Module) -> torch.Tensor:
 def has_program(module: nn.Module, text: str, weights: Tensors) -> bool:
     """Return whether `module` exports to the program `text`. False if it cannot be exported."""
     with suppress(Exception), preserve_random_state(), warnings.catch_warnings(action="ignore"):
-        inputs = {
-            name: torch.zeros(1, *shape, dtype=_decode_argument(dtype, {}))
-            for name, dtype, shape in decode_program(text).inputs.values()
-        }
+        inputs = decode_program(text).create_zero_inputs()
         return normalize_program(_export_program(module, inputs, weights)) == normalize_program(
             text
         )

@@ -10,14 +10,16 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import nn
+from torch.autograd.graph import saved_tensors_hooks
 
 from layerfair.client import Model
 from layerfair.tensors.reference_file import Inputs
-from layerfair.tensors.stand_in import Backward, Forward, Gradients
+from layerfair.tensors.stand_in import Backward, Forward
+from layerfair.tensors.stand_in_sum import Gradients
 from layerfair.torch.local_model import ModuleState
 from layerfair.torch.model_calls import Tensors, call_module, convert_inputs
 from layerfair.torch.modes import use_evaluation_mode
-from layerfair.torch.program import decode_program
+from layerfair.torch.program import Program, decode_program
 from layerfair.torch.state_dict import (
     find_parameters,
     get_tensors,
@@ -25,6 +27,7 @@ from layerfair.torch.state_dict import (
     unwrap_module,
     view_as_tensor,
 )
+from layerfair.torch.worker.operators import get_worker_operator
 
 
 def _run_forward(
@@ -67,10 +70,8 @@ def open_module_forward(module: nn.Module, model: Model) -> Iterator[Forward]:
         )
 
 
-@contextmanager
-def open_program_forward(model: Model) -> Iterator[Forward]:
-    """Raises InvalidModelError if the model's program is malformed."""
-    program = decode_program(model.program or "")
+def _copy_weights(model: Model, program: Program) -> tuple[Tensors, Tensors]:
+    """Return all tensors of the model, and the trainable ones."""
     weights = {name: view_as_tensor(a).clone() for name, a in model.published_weights.items()}
     parameters = {
         name: weights[name].requires_grad_()
@@ -82,4 +83,47 @@ def open_program_forward(model: Model) -> Iterator[Forward]:
             shared = parameters[first_name] = weights[first_name].requires_grad_()
             weights |= {name: shared.view(weights[name].shape) for name in names}
             parameters |= dict.fromkeys(names, shared)
-    yield partial(_run_forward, partial(program.compute_outputs, weights), parameters)
+    return weights, parameters
+
+
+@contextmanager
+def open_program_forward(model: Model) -> Iterator[Forward]:
+    """Raises InvalidModelError if the model's program is malformed."""
+    program = decode_program(model.program or "")
+    weights, parameters = _copy_weights(model, program)
+    compute_outputs = partial(
+        program.compute_outputs, weights, look_up_operator=get_worker_operator
+    )
+    yield partial(_run_forward, compute_outputs, parameters)
+
+
+def measure_member_bytes(model: Model) -> int | None:
+    """Return an upper estimate of the memory for one member's gradients and activations.
+
+    Return None if members cannot run concurrently: the program writes to the weights, as an
+    embedding with `max_norm` does, or it fails on rows of zeros.
+    """
+    program = decode_program(model.program or "")
+    weights, parameters = _copy_weights(model, program)
+    versions = [tensor._version for tensor in weights.values()]
+    sizes = [tensor.nbytes for tensor in parameters.values()]
+
+    def record_size(value: Any) -> None:
+        for tensor in value if isinstance(value, tuple | list) else [value]:
+            if isinstance(tensor, torch.Tensor):
+                sizes.append(tensor.numel() * tensor.element_size())
+
+    def record_saved_size(tensor: torch.Tensor) -> None:
+        record_size(None if tensor.is_leaf else tensor)
+
+    def run_operator(name: str, /, *args: Any, **kwargs: Any) -> Any:
+        record_size(result := get_worker_operator(name)(*args, **kwargs))
+        return result
+
+    try:
+        with torch.enable_grad(), saved_tensors_hooks(record_saved_size, lambda packed: packed):
+            inputs = program.create_zero_inputs()
+            program.compute_outputs(weights, inputs, lambda name: partial(run_operator, name))
+    except Exception:  # Each member's own failure is reported later.
+        return None
+    return sum(sizes) if versions == [tensor._version for tensor in weights.values()] else None

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -15,7 +15,12 @@ from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.protocol.stand_in_tasks import MAX_REFERENCE_COUNT, StandInResult, StandInTask
 from layerfair.tensors.gradients import Delta
 from layerfair.tensors.reference_file import Reference, decode_reference
-from layerfair.tensors.stand_in import Forward, compute_missing_targets, compute_stand_in
+from layerfair.tensors.stand_in import (
+    Forward,
+    MapFunction,
+    compute_missing_targets,
+    compute_stand_in,
+)
 from layerfair.tensors.stand_in_selection import select_members
 from layerfair.tensors.stand_in_targets import (
     Targets,
@@ -24,8 +29,12 @@ from layerfair.tensors.stand_in_targets import (
     encode_targets,
 )
 from layerfair.torch.worker.forward import open_module_forward, open_program_forward
+from layerfair.torch.worker.threads import open_program_map, open_thread_map
 
 logger = logging.getLogger("layerfair.worker")
+
+# A write takes several round trips between the sites, and so longer than a member's targets.
+_STORING_THREAD_COUNT = 8
 
 
 @dataclass
@@ -84,20 +93,41 @@ class TaskSolver:
         store_targets: Callable[[str, bytes], bool],
         should_stop: Callable[[], bool] = lambda: False,
     ) -> int:
-        """Compute the missing targets, and return how many `store_targets` has accepted."""
-        missing_ids = [key for key in self._selected_ids if key not in self._targets]
+        """Compute the missing targets, and return how many `store_targets` has accepted.
+
+        `store_targets` is called from several threads.
+        """
+
+        def iterate_members() -> Iterator[str]:
+            for member_id in [key for key in self._selected_ids if key not in self._targets]:
+                yield member_id
+                if should_stop():
+                    return
+
+        def store_new_targets(targets: dict[str, Targets]) -> dict[str, Targets]:
+            return {
+                k: item for k, item in targets.items() if store_targets(k, encode_targets(item))
+            }
+
         stored_count = 0
-        with self._open_forward(release) as forward:
-            for member_id in missing_ids:
+        with (
+            self._open_map(release) as map_members,
+            self._open_forward(release) as forward,
+            open_thread_map(_STORING_THREAD_COUNT) as map_writes,
+        ):
+
+            def compute_new_targets(member_id: str) -> dict[str, Targets]:
                 reference = {member_id: self._references[member_id]}
                 targets, failures = compute_missing_targets(reference, forward)
-                self._failures |= failures
-                if targets and store_targets(member_id, encode_targets(targets[member_id])):
-                    self._targets |= targets
+                self._failures.update(failures)
+                return targets
+
+            computed = map_members(compute_new_targets, iterate_members())
+            for stored in map_writes(store_new_targets, computed):
+                self._targets |= stored
+                for member_id in stored:
                     self._file_ids.pop(member_id, None)  # The next task has their ID.
-                    stored_count += 1
-                if should_stop():
-                    break
+                stored_count += len(stored)
         return stored_count
 
     def solve_task(
@@ -105,7 +135,7 @@ class TaskSolver:
     ) -> tuple[StandInResult, bytes]:
         """`model` is the task's version. The file is empty if no member gets a stand-in.
 
-        `should_stop` gets the number of members so far, and ends the first half of the work.
+        `should_stop` gets the number of members so far, and leaves out the remaining ones.
         """
         member_ids = [key for key in self._selected_ids if key in self._targets]
 
@@ -116,9 +146,14 @@ class TaskSolver:
                 if should_stop(count):
                     return
 
-        with self._open_forward(model) as forward:
+        with self._open_map(model) as map_members, self._open_forward(model) as forward:
             stand_in = compute_stand_in(
-                task.request, self._references, self._targets, forward, iterate_members()
+                task.request,
+                self._references,
+                self._targets,
+                forward,
+                iterate_members(),
+                map_members,
             )
         failures = self._failures | stand_in.failures
         for member_id in sorted(failures.keys() - self._logged_ids):
@@ -143,6 +178,10 @@ class TaskSolver:
         }
         file = create_delta_file(model, Delta(changes), DEFAULT_UPLOAD_ENCODING)
         return result, b"".join(file.iterate_blocks())
+
+    def _open_map(self, model: Model) -> AbstractContextManager[MapFunction]:
+        """A module's own code need not be thread-safe."""
+        return open_program_map(model) if self.module is None else nullcontext(map)
 
     def _open_forward(self, model: Model) -> AbstractContextManager[Forward]:
         if self.module is None:

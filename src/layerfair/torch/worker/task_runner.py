@@ -36,7 +36,7 @@ class TaskStore(Protocol):
     def read_latest_version(self) -> int: ...
 
     def store_targets(self, member_id: str, content: bytes) -> bool:
-        """Return False if the servers refuse them as outdated."""
+        """Return False if the servers refuse them as outdated. Must be thread-safe."""
 
     def store_result(self, result: StandInResult, content: bytes) -> None: ...
 
