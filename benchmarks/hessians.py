@@ -46,7 +46,7 @@ class EncodedRows:
 
     def __init__(self, schema, records):
         self.schema, self.records, self.seconds = schema, records, Counter()
-        self.pass_count, self.unrounded = 0, np.zeros(schema.coordinate_count)
+        self.row_counts, self.unrounded = [], np.zeros(schema.coordinate_count)
 
     def iterate_pieces(self):
         rows = np.arange(len(self.records))
@@ -76,10 +76,11 @@ class EncodedRows:
                 )
                 self.unrounded[columns], direction[columns] = sums[-1], quantized
             vectors = layer_sum.select_measured(sums, quantized)
-            products = products + create_products(vectors, len(self.records))
-            products[:, :-1] += multiply_rows(groups, vectors)
+            measured = multiply_rows(groups, vectors)[:, layer_sum.measured_rows]
+            products = products + create_products(vectors, measured.shape[1])
+            products[:, :-2] += measured
         self.seconds["passes"] += time.process_time() - start_time
-        self.pass_count += 1
+        self.row_counts.append(measured.shape[1])
         return {0: products}
 
 
@@ -135,7 +136,7 @@ def compare_solvers(schema, plan, records):
             f"{name:8} {len(records)} rows, {(cosines[:, 1] < 2 * report.rounding_margin).sum()} "
             f"active: {rows.seconds.total():.2f} s",
             *(f"{stage} {seconds:.2f}" for stage, seconds in rows.seconds.items()),
-            f"{rows.pass_count} passes, {peak_bytes / 1e6:.0f} MB, distance {distance:.2%}",
+            f"passes of {rows.row_counts} rows, {peak_bytes / 1e6:.0f} MB, distance {distance:.2%}",
             f"lowest cosine {cosines[:, 0].min():.1e}, history {report.history_share:.4f}",
             sep=", ",
         )

@@ -20,7 +20,7 @@ MANY_ROWS = {
     "compute.growing_gram._MIN_SHARED_BYTES": 1,
     "compute.gram_service._MAX_BLOCK_BYTES": 100_000,
     "compute.gram_driver._MAX_PASS_LAYER_ENTRIES": 20,
-    "compute.tasks._MAX_BLOCK_BYTES": 200_000,
+    "compute.pass_task._MAX_BLOCK_BYTES": 200_000,
 }
 ONE_PASS = {"aggregation.passes.planning._MAX_PASS_COUNT": 1}
 

@@ -7,6 +7,8 @@ FORCED_SKETCHES = {
     "tensors.sketches._MIN_COMPRESSION": 2,
     "tensors.sketches._MIN_LAYER_WIDTH": 512,
     "tensors.sketches._MIN_PIECE_WIDTH": 1,
+    "aggregation.passes.increments._MIN_ROW_COUNT": 0,
+    "aggregation.passes.increments._MAX_ROW_FRACTION": 1,
 }
 
 

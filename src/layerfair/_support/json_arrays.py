@@ -21,4 +21,5 @@ def _create_validator(dtype: DTypeLike) -> PlainValidator:
 
 
 JsonFloat32Array = Annotated[NDArray[np.float32], _create_validator(np.float32), _SERIALIZER]
+JsonInt32Array = Annotated[NDArray[np.int32], _create_validator(np.int32), _SERIALIZER]
 JsonFloat64Array = Annotated[NDArray[np.float64], _create_validator(np.float64), _SERIALIZER]

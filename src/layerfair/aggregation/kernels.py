@@ -52,9 +52,10 @@ def combine_rows(
 
 
 def create_products(vectors: NDArray[np.float32], row_count: int) -> FloatArray:
-    """Return for each vector `row_count` zeros, then its squared norm."""
-    products = np.zeros((len(vectors), row_count + 1))
+    """Return for each vector `row_count` zeros, then its products with the next and with itself."""
+    products = np.zeros((len(vectors), row_count + 2))
     precise = vectors.astype(np.float64)
+    products[:-1, -2] = np.vecdot(precise[:-1], precise[1:])
     products[:, -1] = np.vecdot(precise, precise)
     return products
 

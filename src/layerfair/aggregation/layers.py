@@ -33,7 +33,7 @@ from layerfair.aggregation.solvers.conflict_check import (
 )
 from layerfair.aggregation.solvers.min_norm import solve_min_norm
 from layerfair.aggregation.solvers.problem import LayerProblem
-from layerfair.aggregation.solvers.projected import solve_projected
+from layerfair.aggregation.solvers.projected import compute_slacks, solve_projected
 
 _STRATEGIES = {"projected": solve_projected, "min-norm": solve_min_norm}
 _MIN_NORMAL_FLOAT32 = float(np.finfo(np.float32).smallest_normal)
@@ -230,6 +230,7 @@ def _solve_problem(
         return LayerSolution((0.0,) * len(norms), replace(report, status="blocked"))
     coefficients, history_share = live_direction.coefficients, 0.0
     is_fallback, multipliers = live_direction.is_fallback, [live_direction.multipliers]
+    full_direction = None
     if settings.max_history_share > 0 and problem.decay_weights.any():
         full_direction = solve_strategy(problem, live_direction)
         if full_direction is None:
@@ -257,6 +258,10 @@ def _solve_problem(
             means.append(problem.compute_plain_mean())
         history = (coefficients - live_direction.coefficients) * inverse_norms
         parts = SketchedParts(history, np.array(means) * inverse_norms, tuple(multipliers))
+        if settings.strategy == "projected":
+            history_mean = problem.compute_fair_mean(use_history=True) * ~problem.is_live
+            slacks = compute_slacks(problem, live_direction, full_direction)
+            parts = replace(parts, history_mean=history_mean * inverse_norms, slacks=slacks)
     update_norm, squared_length = float(live_mean.sum()), float(live_mean @ mean_products)
     return replace(
         _build_solution(problem, norms, coefficients, report),

@@ -402,6 +402,10 @@ class SketchedParts:
     means: JsonFloat64Array
     # Those of the solve without history, then with it. They warm-start the next solve.
     multipliers: tuple[JsonFloat64Array, ...]
+    # The absent members' part of the target, and for each row the cosine that separates its
+    # multipliers from a change. None for a strategy without a target.
+    history_mean: JsonFloat64Array | None = None
+    slacks: JsonFloat64Array | None = None
 
 
 @dataclass(frozen=True)

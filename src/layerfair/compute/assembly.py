@@ -115,7 +115,9 @@ def _get_model_offset(piece: Piece, locations: Mapping[str, TensorLocation]) -> 
     return locations[piece.tensor.name].start + piece.start * piece.tensor.dtype.itemsize
 
 
-def get_job_path(scratch: Scratch, job_id: str, kind: Literal["payloads", "step", "model"]) -> Path:
+def get_job_path(
+    scratch: Scratch, job_id: str, kind: Literal["payloads", "sums", "step", "model"]
+) -> Path:
     return scratch.jobs / f"{job_id}.{kind}"
 
 

@@ -25,6 +25,7 @@ from layerfair.compute.gram_service import GramService
 from layerfair.compute.growing_gram import GrowingGram
 from layerfair.compute.job_order import JobEpoch
 from layerfair.compute.model_service import ModelService
+from layerfair.compute.pass_task import PassRows, combine_tiles, merge_results
 from layerfair.compute.row_objects import get_tile_layout
 from layerfair.compute.worker import WorkerPool
 from layerfair.errors import UnavailableError
@@ -66,6 +67,7 @@ class PassService:
 
         async def refine_layers(matrices: Mapping[int, GrowingGram]) -> messages.SolveResult:
             get_job_path(self.scratch, request.job_id, "payloads").touch()
+            get_job_path(self.scratch, request.job_id, "sums").touch()
             self._request = request
             self._next_request.set()
             self._next_request = asyncio.Event()
@@ -87,7 +89,7 @@ class PassService:
     async def combine_rows(self, request: messages.CombineRequest) -> bytes:
         """Compute this server's pieces of the requested layers."""
         job, tiles = self._get_request(request.job_id), get_tiling(self.schema).tiles
-        rows = tasks.PassRows(job.job_id, job.row_ids, job.live_count)
+        rows = PassRows(job.job_id, job.row_ids, job.live_count)
 
         async def combine_run(run: Sequence[int]) -> messages.CombineResult:
             layer_indexes = {piece.tensor.layer_index for index in run for piece in tiles[index]}
@@ -96,13 +98,13 @@ class PassService:
                 self._get_request(request.job_id)
                 if not run:
                     return messages.CombineResult({}, {})
-                return await self.pool.run(tasks.combine_tiles, rows, steps, run)
+                return await self.pool.run(combine_tiles, rows, steps, run)
 
         share = assign_chunks(self._layout, job.owner_indexes)[self.control.server_index]
         runs = split_share(self.schema, self._layout, share, request.steps, self.pool.worker_count)
         # The hedge compares the servers' times, so one without a tile waits in its queue too.
         results = await gather_or_cancel(map(combine_run, runs or [[]]))
-        return encode_json(tasks.merge_results(results))
+        return encode_json(merge_results(results))
 
     def _get_request(self, job_id: str) -> messages.SolveRequest:
         if not self._request or self._request.job_id != job_id:
@@ -140,9 +142,12 @@ class PassService:
             job.timeout_factor = max(
                 job.timeout_factor, math.ceil(hedge_seconds / STAGE_HEDGE_SECONDS)
             )
-            sums = messages.CombineRequest(job.job_id, passes.pending)
+            sums = messages.CombineRequest(
+                job.job_id,
+                {i: item.drop_unused_coefficients() for i, item in passes.pending.items()},
+            )
             responses = await job.run_stage(messages.COMBINE_PATH, sums)
-            result = tasks.merge_results(
+            result = merge_results(
                 [decode_json(messages.CombineResult, body) for body in responses]
             )
             payloads |= result.payloads

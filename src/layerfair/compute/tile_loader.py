@@ -4,7 +4,7 @@ import errno
 import itertools
 import os
 import resource
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from contextlib import ExitStack
 from dataclasses import replace
@@ -28,64 +28,70 @@ from layerfair.storage.reader import open_reader
 from layerfair.tensors.quantization import Encoding
 from layerfair.tensors.tiles import Piece
 
+# A record, and its checksum, header and tile.
+_Slot = tuple[memoryview, memoryview, memoryview, memoryview]
+
+
+def _create_slot(record: memoryview) -> _Slot:
+    """Slicing each record for each tile would take as long as its checksum."""
+    header = record[CHECKSUM_BYTES:RECORD_PREFIX_BYTES]
+    return record, record[:CHECKSUM_BYTES], header, record[RECORD_PREFIX_BYTES:]
+
 
 class TileLoader:
     """Reads these tiles of distinct rows. All loaders of a worker share one buffer."""
 
     def __init__(self, worker: Worker, row_ids: Sequence[str], tile_indexes: Sequence[int]) -> None:
+        worker.retained.close()  # Its loaders may hold all the descriptors that this one may use.
         self._worker = worker
         self._row_ids = row_ids
         self._tile_indexes = tile_indexes
-        self._record_indexes: dict[int, list[int]] = defaultdict(list)  # By shard index.
-        for shard_index, _, record_index in map(worker.layout.locate_chunk, tile_indexes):
-            self._record_indexes[shard_index].append(record_index)
         self._encodings = [get_row_encoding(row_id) for row_id in row_ids]
-        rows_by_encoding: dict[Encoding, list[int]] = defaultdict(list)
-        for row, encoding in enumerate(self._encodings):
-            rows_by_encoding[encoding or "float32"].append(row)
+        names = [encoding or "float32" for encoding in self._encodings]
+        self._stored_encodings = np.array(names, str)
+        counts: Counter[Encoding] = Counter(names)
         sizes = {
-            encoding: len(rows) * (RECORD_PREFIX_BYTES + worker.tiling.tile_sizes[encoding])
-            for encoding, rows in rows_by_encoding.items()
+            encoding: count * (RECORD_PREFIX_BYTES + worker.tiling.tile_sizes[encoding])
+            for encoding, count in counts.items()
         }
         memory = worker.reserve_buffer("tiles", sum(sizes.values()))
+        self._buffers: dict[Encoding, tuple[NDArray[np.uint8], list[_Slot]]] = {}
+        for encoding, count in counts.items():
+            records = memory[: sizes[encoding]].reshape(count, -1)
+            self._buffers[encoding] = records, [_create_slot(record.data) for record in records]
+            memory = memory[records.size :]
         self._tiles: dict[Encoding, tuple[NDArray[np.int64], NDArray[np.uint8]]] = {}
-        self._records: dict[int, memoryview] = {}
-        for encoding, rows in rows_by_encoding.items():
-            records = memory[: sizes[encoding]].reshape(len(rows), -1)
-            self._records.update(zip(rows, (record.data for record in records), strict=True))
-            self._tiles[encoding], memory = (
-                (np.array(rows, np.int64), records),
-                memory[records.size :],
-            )
-        # Slicing each record for each tile would take as long as its checksum.
-        self._fields = {
-            row: (
-                record[:CHECKSUM_BYTES],
-                record[CHECKSUM_BYTES:RECORD_PREFIX_BYTES],
-                record[RECORD_PREFIX_BYTES:],
-            )
-            for row, record in self._records.items()
-        }
+        self._slots: dict[int, _Slot] = {}  # By selected row.
         # By source and row. A source is a shard index, or the directory of saved tiles.
         self._descriptors: dict[int | str, dict[int, int | None]] = defaultdict(dict)
         # Further files are opened for each read. The other half is for connections.
         self._spare_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
 
     def __enter__(self) -> Self:
-        # Opening all shards first lets the disk read them concurrently.
-        for shard_index, row in itertools.product(self._record_indexes, self._records):
-            if self._spare_descriptor_count:
-                self._get_descriptor(row, shard_index)
+        self.select_tiles(self._tile_indexes, np.arange(len(self._row_ids)))
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self._close_rows(self._records)
+        self._close_rows(range(len(self._row_ids)))
+
+    def select_tiles(self, tile_indexes: Sequence[int], rows: NDArray[np.int64]) -> None:
+        """From now on load these tiles of only these rows, which the groups list in this order."""
+        self._tile_indexes, self._tiles, self._slots = tile_indexes, {}, {}
+        for encoding, (records, slots) in self._buffers.items():
+            if len(selected := rows[self._stored_encodings[rows] == encoding]):
+                self._tiles[encoding] = selected, records[: len(selected)]
+                self._slots.update(zip(selected.tolist(), slots, strict=False))
+        record_indexes = defaultdict(list)  # By shard index.
+        for shard_index, _, record_index in map(self._worker.layout.locate_chunk, tile_indexes):
+            record_indexes[shard_index].append(record_index)
+        for shard_index, indexes in record_indexes.items():
+            self._prefetch_records(shard_index, indexes[0], indexes[-1] + 1 - indexes[0])
 
     async def load_tile(self, index: int) -> None:
-        """Read and verify the tile of every row. This overwrites the tile of any other loader."""
+        """Read and verify the tile of the selected rows. This overwrites any other loader's."""
         worker = self._worker
         shard_index, _, record_index = worker.layout.locate_chunk(index)
-        rows = self._read_records(index, shard_index, record_index, self._records)
+        rows = self._read_records(index, shard_index, record_index, self._slots)
         directory = str(worker.scratch.tiles)
         saved_index = locate_saved_tile(worker.layout, index)
         if rows := self._read_records(index, directory, saved_index, rows):
@@ -117,7 +123,6 @@ class TileLoader:
                 elif self._encodings[row]:  # Shards of format 1 hold no tiles.
                     path = self._worker.network.local.get_path(object_id, source)
                     descriptor = os.open(path, os.O_RDONLY)
-                    self._prefetch_records(descriptor, source, len(self._records[row]))
             except OSError as error:
                 if error.errno in (errno.EMFILE, errno.ENFILE):  # The file may well be intact.
                     raise
@@ -134,11 +139,18 @@ class TileLoader:
         for row, source in itertools.product(rows, self._descriptors):
             self._close_file(row, source)
 
-    def _prefetch_records(self, descriptor: int, shard_index: int, record_size: int) -> None:
-        """Start reading the required range. The kernel's readahead would cache parity too."""
-        indexes = self._record_indexes[shard_index]
-        start, stop = indexes[0] * record_size, (indexes[-1] + 1) * record_size
-        os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_WILLNEED)
+    def _prefetch_records(self, shard_index: int, first_index: int, record_count: int) -> None:
+        """Start reading all rows concurrently. The kernel's readahead would cache parity too."""
+        descriptors = self._descriptors[shard_index]
+        for row, (record, _, _, _) in self._slots.items():
+            if row not in descriptors and self._spare_descriptor_count > 0:
+                self._get_descriptor(row, shard_index)
+            if (descriptor := descriptors.get(row)) is not None:
+                start, size = first_index * len(record), record_count * len(record)
+                try:
+                    os.posix_fadvise(descriptor, start, size, os.POSIX_FADV_WILLNEED)
+                except OSError:
+                    continue  # Reading the record reports any defect.
 
     def _read_records(
         self, tile_index: int, source: int | str, record_index: int, rows: Iterable[int]
@@ -147,8 +159,7 @@ class TileLoader:
         shard_index, stripe_index, _ = self._worker.layout.locate_chunk(tile_index)
         descriptors, absent_rows = self._descriptors[source], []
         for row in rows:
-            record, object_id = self._records[row], self._row_ids[row]
-            checksum, header, tile = self._fields[row]
+            (record, checksum, header, tile), object_id = self._slots[row], self._row_ids[row]
             descriptor = descriptors.get(row) or self._get_descriptor(row, source)
             if descriptor is not None:
                 try:
@@ -169,7 +180,7 @@ class TileLoader:
 
     async def _fetch_rows(self, tile_index: int, rows: Sequence[int]) -> None:
         """Load the tile and, to save round trips, save the later ones that these rows may lack."""
-        worker, records = self._worker, {self._row_ids[row]: self._records[row] for row in rows}
+        worker, records = self._worker, {self._row_ids[row]: self._slots[row][0] for row in rows}
         indexes = [index for index in self._tile_indexes if index >= tile_index]
         is_saved = can_save_tiles(worker, records, len(indexes))
 

@@ -4,6 +4,7 @@ import asyncio
 import os
 import traceback
 from collections.abc import Awaitable, Callable
+from contextlib import AbstractContextManager, ExitStack
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 from types import ModuleType
@@ -37,6 +38,29 @@ P = ParamSpec("P")
 T = TypeVar("T")
 # Acknowledgements and etcd take precedence over Gram rows that are computed while a round is open.
 _NICE_INCREMENT = 5
+_RETENTION_SECONDS = 2.0
+
+
+@dataclass
+class RetainedResource:
+    """One resource that outlasts its task. It is closed once the worker has been idle briefly."""
+
+    _key: str | None = None
+    _resource: Any = None
+    _stack: ExitStack = field(default_factory=ExitStack)
+
+    def open_resource(self, key: str, create: Callable[[], AbstractContextManager[T]]) -> T:
+        if self._key != key:
+            self.close()
+            self._resource = self._stack.enter_context(create())
+            self._key = key
+        resource: T = self._resource
+        return resource
+
+    def close(self) -> None:
+        if self._key is not None:
+            self._key = self._resource = None
+            self._stack.close()
 
 
 @dataclass(frozen=True)
@@ -47,6 +71,7 @@ class Worker:
     network: ShardNetwork
     scratch: Scratch
     kernels: ModuleType | None = None
+    retained: RetainedResource = field(default_factory=RetainedResource)
     _buffers: dict[str, NDArray[np.uint8]] = field(default_factory=dict)
 
     def reserve_buffer(self, name: str, size: int) -> NDArray[np.uint8]:
@@ -93,7 +118,10 @@ async def _serve_tasks(
 
     async def answer_calls() -> NoReturn:
         while True:
-            await parent.send(await run_call(await parent.receive()))
+            timer = asyncio.get_running_loop().call_later(_RETENTION_SECONDS, worker.retained.close)
+            call = await parent.receive()
+            timer.cancel()
+            await parent.send(await run_call(call))
 
     await gather_or_cancel([answer_calls(), reload_certificates(config)])
 

@@ -145,8 +145,9 @@ class RowMatrix:
                 quantized[:] = sums[-1]
                 round_direction(self.schema, direction, slice(*task[1:]), layer_sum)
             vectors = layer_sum.select_measured(sums, quantized)
+            matrix = matrix[layer_sum.measured_rows]
             products = create_products(vectors, len(matrix))
-            accumulate_products(products[:, :-1], matrix, vectors)
+            accumulate_products(products[:, :-2], matrix, vectors)
             return products
 
         totals: dict[int, FloatArray] = {}

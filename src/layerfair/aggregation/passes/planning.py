@@ -13,15 +13,24 @@ from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from layerfair.aggregation.geometry import compute_length, compute_norms, invert_norms
 from layerfair.aggregation.grams import Geometry, PartitionGrams
 from layerfair.aggregation.layers import solve_layers, solve_trainable
+from layerfair.aggregation.passes.increments import (
+    estimate_products,
+    plan_increment,
+    plan_saved_sums,
+    record_errors,
+)
 from layerfair.aggregation.passes.records import (
     EXACT_BIT_COUNT,
     LayerStep,
     MeasuredStep,
     Refinement,
+    SavedSums,
+    Secants,
 )
 from layerfair.aggregation.passes.rounding import invert_constraint_norms, plan_rounding
 from layerfair.aggregation.records import Assessment, FloatArray, LayerSolution, RoundPlan
@@ -57,7 +66,7 @@ def plan_steps(
         elif is_sketched or bit_count < EXACT_BIT_COUNT:
             geometry = grams.get_geometry(indexes)
             step = LayerStep(solution, plan_rounding(plan, geometry, solution, bit_count))
-            steps |= dict.fromkeys(indexes, _plan_refinement(geometry, step, None))
+            steps |= dict.fromkeys(indexes, _plan_refinement(geometry, step))
         steps |= _plan_measurement(plan, grams, indexes, steps[indexes[0]])
     return steps
 
@@ -69,9 +78,10 @@ def replan_step(
     solution, rounding = measured.step.solution, measured.step.rounding
     assert rounding is not None  # For the type checker: only such steps are measured.
     geometry = grams.compute_geometry(measured.layer_indexes)
-    if geometry.is_sketched:
-        vectors = measured.coefficients * geometry.norms
-        products = measured.products * invert_norms(geometry.norms)
+    secants = None
+    if previous := measured.step.refinement:
+        secants = _extend_secants(previous, measured.products, geometry.norms)
+        vectors, products = secants.vectors, secants.products
         error = _measure_momentum_error(plan, geometry, vectors[0], products[0])
         if (cosines := apply_secants(geometry.cosines, vectors, products)) is None:
             return dict.fromkeys(measured.layer_indexes)
@@ -79,8 +89,22 @@ def replan_step(
         solution = solve_trainable(plan, assessment, geometry, solution.sketched_parts)
         solution = replace(solution, momentum_product_error=error)
     rounding = plan_rounding(plan, geometry, solution, rounding.min_bit_count, rounding.min_margin)
-    step = _plan_refinement(geometry, LayerStep(solution, rounding), measured)
+    step = _plan_refinement(geometry, LayerStep(solution, rounding), previous, secants)
     return _plan_measurement(plan, grams, measured.layer_indexes, step)
+
+
+def _extend_secants(refinement: Refinement, products: FloatArray, norms: FloatArray) -> Secants:
+    """Add the `products` that the pass of `refinement` has measured."""
+    vectors = refinement.coefficients[-len(products) :] * norms
+    products = products * invert_norms(norms)
+    if not (earlier := refinement.secants):
+        return Secants(vectors, products, len(vectors))
+    count = earlier.first_count
+    first = earlier.vectors[:count], earlier.products[:count]
+    products = estimate_products(vectors, products, refinement.expected_products, *first)
+    return Secants(
+        np.vstack([earlier.vectors, vectors]), np.vstack([earlier.products, products]), count
+    )
 
 
 def _plan_measurement(
@@ -106,12 +130,14 @@ def _measure_momentum_error(
 
 
 def _plan_refinement(
-    geometry: Geometry, step: LayerStep, measured: MeasuredStep | None
+    geometry: Geometry,
+    step: LayerStep,
+    previous: Refinement | None = None,
+    secants: Secants | None = None,
 ) -> LayerStep | None:
     if not geometry.is_sketched:
         return step
     solution, rounding, norms = step.solution, step.rounding, geometry.norms
-    previous = measured.step.refinement if measured else None
     pass_number = previous.pass_number + 1 if previous else 1
     is_solved = solution.report and solution.report.status == "solved"
     if not (is_solved and rounding) or pass_number > _MAX_PASS_COUNT:
@@ -120,19 +146,41 @@ def _plan_refinement(
     if parts := solution.sketched_parts:
         rows = [*(() if previous else parts.means), parts.history, *rows]
     coefficients = np.array([row for row in rows if row.any()], np.float32)
-    direction = coefficients[-1] * norms
-    expected_products = geometry.cosines @ direction
-    change, is_candidate = solution.length, False
-    if measured and previous:
-        change = compute_length(geometry.cosines, direction - measured.coefficients[-1] * norms)
-        errors = measured.products[-1] * invert_norms(norms) - previous.expected_products
-        contraction = change / previous.change if change < previous.change else 1.0
-        expected_error = np.abs(errors).max() * contraction / solution.length
-        max_error = _MAX_COSINE_ERROR
-        if rounding.margin:
-            min_cosine = expected_products[rounding.inverse_norms > 0].min() / solution.length
-            max_error = min(max_error, min_cosine)
-        # A candidate that fails costs little more than the pass that it replaced.
-        is_candidate = bool(expected_error <= max_error)
-    refinement = Refinement(pass_number, is_candidate, coefficients, expected_products, change)
+    expected = np.array([geometry.cosines @ (vector * norms) for vector in coefficients])
+    refinement = Refinement(pass_number, False, coefficients, expected, solution.length, secants)
+    if not (previous and secants):
+        saved = plan_saved_sums(parts, step.coefficients, rounding.correction) if parts else None
+        return replace(step, refinement=_save_sums(refinement, saved) if saved else refinement)
+    change = compute_length(geometry.cosines, coefficients[-1] * norms - secants.vectors[-1])
+    error = np.abs(secants.products[-1] - previous.expected_products[-1]).max() / solution.length
+    contraction = change / previous.change if change < previous.change else 1.0
+    max_error, is_constraint = _MAX_COSINE_ERROR, rounding.inverse_norms > 0
+    if rounding.margin:
+        max_error = min(max_error, expected[-1][is_constraint].min() / solution.length)
+    # A candidate that fails costs little more than the pass that it replaced.
+    is_candidate = bool(error * contraction <= max_error)
+    refinement = replace(refinement, is_candidate=is_candidate, change=change)
+    if (saved := previous.saved) and parts and parts.slacks is not None:
+        saved = replace(saved, error_per_change=max(saved.error_per_change, error))
+        saved = record_errors(saved, previous.increment, change / solution.length)
+        slacks, is_required = (
+            parts.slacks * (rounding.correction == 0),
+            is_constraint & is_candidate,
+        )
+        increment = plan_increment(saved, coefficients, norms, slacks, is_required)
+        refinement = replace(refinement, saved=saved, increment=increment)
     return replace(step, refinement=refinement)
+
+
+def _save_sums(refinement: Refinement, saved: SavedSums) -> Refinement:
+    """Add the saved sums that the first pass does not measure, before those that it does."""
+    sums = list(refinement.coefficients)
+
+    def find_sum(vector: NDArray[np.float32]) -> int:
+        return next((index for index, row in enumerate(sums) if np.array_equal(row, vector)), -1)
+
+    sums[:0] = [vector for vector in saved.coefficients if vector.any() and find_sum(vector) < 0]
+    saved_indexes = tuple(map(find_sum, saved.coefficients))
+    return replace(
+        refinement, coefficients=np.array(sums), saved=saved, saved_indexes=saved_indexes
+    )

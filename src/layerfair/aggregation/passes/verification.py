@@ -35,7 +35,6 @@ class RoundPasses:
     unsolved_indexes: set[int] = field(default_factory=set)
     """The layers that need their exact Gram matrices. If there is one, the round starts over."""
     steps: dict[int, LayerStep] = field(default_factory=dict)
-    _measured: dict[tuple[int, ...], MeasuredStep] = field(default_factory=dict)
 
     @property
     def solutions(self) -> list[LayerSolution]:
@@ -53,12 +52,15 @@ class RoundPasses:
     def verify_steps(self, products: Mapping[int, FloatArray]) -> list[MeasuredStep]:
         """Clear `pending`, and return its steps that need another pass.
 
-        By layer, `products` has a row for each vector of `LayerSum.select_measured`.
+        By layer, `products` has a row for each vector of `LayerSum.select_measured`, with the
+        columns of `create_products` for `LayerSum.measured_rows`.
         """
         unfinished = []
         for indexes in group_layers({i: self.steps[i].solution for i in sorted(self.pending)}):
             step, layer_sum = self.steps[indexes[0]], self.pending[indexes[0]]
             totals = np.sum([products[index] for index in indexes if index in products], axis=0)
+            if layer_sum.increment:
+                totals = _expand_products(totals, layer_sum)
             if not (step.rounding and step.solution.report):
                 self.steps |= dict.fromkeys(indexes, _record_exact_cosine(step, totals))
                 continue
@@ -71,20 +73,17 @@ class RoundPasses:
                     step = replace(step, solution=replace(step.solution, report=report))
                     self.steps |= dict.fromkeys(indexes, step)
                     continue
-            unfinished.append(self._record_products(indexes, step, totals))
+            unquantized = totals[: layer_sum.measured_count - layer_sum.is_candidate, :-2]
+            unfinished.append(MeasuredStep(indexes, step, unquantized))
         self.pending = {}
         return unfinished
 
-    def _record_products(
-        self, indexes: tuple[int, ...], step: LayerStep, totals: FloatArray
-    ) -> MeasuredStep:
-        coefficients = self.pending[indexes[0]].coefficients[: None if step.refinement else 0]
-        products = totals[: len(coefficients), :-1]
-        if previous := self._measured.get(indexes):
-            coefficients = np.vstack([previous.coefficients, coefficients])
-            products = np.vstack([previous.products, products])
-        self._measured[indexes] = MeasuredStep(indexes, step, coefficients, products)
-        return self._measured[indexes]
+
+def _expand_products(products: FloatArray, layer_sum: LayerSum) -> FloatArray:
+    """Insert NaN for the rows that were not measured. No candidate passes with such a cosine."""
+    expanded = np.full((len(products), layer_sum.coefficients.shape[1] + 2), np.nan)
+    expanded[:, layer_sum.measured_rows], expanded[:, -2:] = products[:, :-2], products[:, -2:]
+    return expanded
 
 
 def _record_exact_cosine(step: LayerStep, products: FloatArray) -> LayerStep:
@@ -100,9 +99,8 @@ def _measure_report(
 ) -> LayerReport:
     if report.history_share and len(layer_sum.coefficients) > 1:
         history, direction, _ = products[-3:]
-        cross_product = history[:-1] @ layer_sum.coefficients[-1]
         distance = math.sqrt(history[-1])
-        live_length = math.sqrt(max(0.0, direction[-1] - 2 * cross_product + history[-1]))
+        live_length = math.sqrt(max(0.0, direction[-1] - 2 * history[-2] + history[-1]))
         report = replace(report, history_share=distance and distance / (live_length + distance))
     return replace(
         report,

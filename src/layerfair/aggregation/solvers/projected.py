@@ -47,6 +47,24 @@ def solve_projected(problem: LayerProblem, live_direction: Direction | None) -> 
     return None
 
 
+def compute_slacks(problem: LayerProblem, live: Direction, full: Direction | None) -> FloatArray:
+    """Return each row's lowest cosine with the directions that it constrains, or 1 without one.
+
+    Near 0, a multiplier is free. Below that, an absent member's multiplier is at its bound.
+    """
+    slacks = np.where(problem.is_direction, 0.0, 1.0)
+    is_history = (problem.decay_weights > 0) & (problem.clipped_norms > 0)
+    for direction, is_bound in (
+        (live, problem.is_constraint),
+        (full, problem.is_constraint | is_history),
+    ):
+        if direction:
+            length = compute_length(problem.cosines, direction.coefficients) or 1.0
+            cosines = problem.cosines @ direction.coefficients / length
+            slacks = np.where(is_bound, np.minimum(slacks, cosines), slacks)
+    return slacks
+
+
 def _project_target(
     problem: LayerProblem, target: FloatArray, live_direction: Direction | None
 ) -> Direction | None:
