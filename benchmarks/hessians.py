@@ -19,10 +19,9 @@ from round_support.workload import Workload
 from threadpoolctl import threadpool_limits
 
 from layerfair import Encodings, aggregation
+from layerfair.aggregation import accumulate_gram
 from layerfair.aggregation.kernels import create_products
 from layerfair.compute import compiled_kernels
-from layerfair.compute.gram_task import GramRows, get_block_width
-from layerfair.compute.growing_gram import GrowingGram
 from layerfair.compute.piece_rows import CompiledRowGroup, allocate_matrix, multiply_rows, sum_rows
 from layerfair.in_process.round_solver import solve_round
 from layerfair.simulation import SCENARIOS, build_federation
@@ -36,9 +35,12 @@ from layerfair.tensors.quantization import (
     get_encoded_size,
     round_values,
 )
+from layerfair.tensors.sketches import get_signs
 from layerfair.tensors.tiles import get_tiling
 
 TRAINED_ROUND_COUNT = 20
+
+EXACT_COLUMN_COUNT = 4096
 
 
 class EncodedRows:
@@ -56,14 +58,18 @@ class EncodedRows:
 
     def compute_grams(self, sketch_widths):
         start_time, row_count, (width,) = time.process_time(), len(self.records), sketch_widths
-        block = allocate_matrix(row_count, get_block_width(row_count, row_count, width))
-        gram_rows = GramRows(block, row_count, width)
-        for piece, groups in self.iterate_pieces():
-            gram_rows.add_piece(piece, groups)
-        gram, row_ids = GrowingGram(), tuple(map(str, range(row_count)))
-        gram.replace_rows(row_ids, (), [gram_rows.pack_entries()])
+        gram, norms = np.zeros((row_count, row_count)), np.zeros(row_count)
+        block = allocate_matrix(row_count, width or EXACT_COLUMN_COUNT)
+        for piece, (group,) in self.iterate_pieces():
+            if column_count := min(piece.size, width):
+                group.write_sketches(get_signs(piece), column_count, norms, block, 0)
+                gram += block[:, :column_count] @ block[:, :column_count].T
+            for start in range(0, 0 if width else piece.size, EXACT_COLUMN_COUNT):
+                stop = min(piece.size, start + EXACT_COLUMN_COUNT)
+                group.decode_columns(start, stop, block, 0)
+                accumulate_gram(gram, block[:, : stop - start].astype(np.float64))
         self.seconds["gram"] += time.process_time() - start_time
-        return [np.asarray(gram.get_matrix(row_ids))], [gram.get_squared_norms(row_ids)]
+        return [gram], [norms if width else gram.diagonal().copy()]
 
     def run_pass(self, layer_sums, direction, round_direction):
         start_time, layer_sum, products = time.process_time(), layer_sums[0], 0

@@ -31,7 +31,9 @@ def test_next_owner_of_every_layer_has_its_copy():
             assert owner in [servers[index] for servers in holders]
 
 
-@pytest.mark.parametrize(("row_count", "copy_count"), [(64, 0), (1000, 4), (2000, 3), (5000, 0)])
+@pytest.mark.parametrize(
+    ("row_count", "copy_count"), [(64, 0), (1000, 4), (4000, 3), (5000, 2), (8000, 0)]
+)
 def test_copies_are_limited_by_their_gain_and_memory(row_count, copy_count):
     assert len(assign_layers(SCHEMA, row_count, 9, range(9))) == 1 + copy_count
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import pickle
-from itertools import pairwise
+from collections import defaultdict
+from dataclasses import replace
+from itertools import chain, pairwise
 from types import SimpleNamespace
 
 import numpy as np
@@ -12,10 +14,11 @@ from support.injection import Injector
 from support.members import EVALUATION
 
 from layerfair import Client, FairAggregator, MemberUpdate
-from layerfair.compute import messages
+from layerfair.compute import gram_partials, messages
 from layerfair.compute.gram_driver import GramMemory, split_passes
+from layerfair.compute.gram_plan import list_segments, plan_gram_tasks, split_layer_batches
 from layerfair.compute.gram_service import GramService
-from layerfair.compute.gram_task import GramRows, get_block_width
+from layerfair.compute.gram_sketch_task import _multiply_rows
 from layerfair.compute.growing_gram import GrowingGram, count_new_entries, narrow_entries
 from layerfair.compute.piece_rows import RowGroup
 from layerfair.errors import UnavailableError
@@ -58,7 +61,8 @@ def test_partial_sums_of_a_pass_take_at_most_400_megabytes(kept_count, layer_cou
 
 @pytest.mark.parametrize("row_count", [256, 1024, 5100])
 def test_every_planned_sketch_is_narrow_and_can_be_multiplied(row_count):
-    sizes = (65_535, 65_536, 330_000, 1_000_000)
+    min_size = 32_768 if row_count > 1024 else 65_536
+    sizes = (min_size - 1, min_size, 330_000, 1_000_000)
     schema = build_schema({f"layer{i}.weight": np.zeros(n, "f4") for i, n in enumerate(sizes)})
     widths = plan_sketch_widths(schema, (4,) * len(sizes), row_count)
     assert [bool(width) for width in widths] == [False, True, True, True]
@@ -69,17 +73,20 @@ def test_every_planned_sketch_is_narrow_and_can_be_multiplied(row_count):
         assert 32_000 < column_count < (130_000 if row_count <= 1024 else 50_000)
         piece = max(own_pieces, key=lambda piece: piece.size)
         rows = generator.standard_normal((3, piece.size), np.float32)
-        gram = GramRows(np.zeros((3, get_block_width(3, 3, width)), np.float32), 3, width)
-        gram.add_piece(piece, [RowGroup(np.arange(3), rows.view(np.uint8), 0, "float32")])
+        block, norms = np.zeros((3, width), np.float32), np.zeros(3)
+        group = RowGroup(np.arange(3), rows.view(np.uint8), 0, "float32")
+        group.write_sketches(get_signs(piece), width, norms, block, 0)
         sketches = sketch_rows(rows, get_signs(piece), width).astype(np.float64)
-        expected = [*(sketches @ sketches.T)[np.tril_indices(3)], *(rows**2).sum(axis=1)]
-        np.testing.assert_allclose(gram.pack_entries(), expected, rtol=1e-5, atol=0.01)
+        actual = _multiply_rows(block, block)
+        np.testing.assert_allclose(actual, sketches @ sketches.T, rtol=1e-5, atol=0.01)
+        np.testing.assert_allclose(norms, (rows**2).sum(axis=1), rtol=1e-5)
 
 
 async def test_server_that_rejoins_and_owns_no_layer_receives_the_session():
     schema = FairAggregator({"layer.weight": np.zeros(5000, np.float32)}).schema
     control, grams = SimpleNamespace(table=PeerTable(3)), GramMemory(schema)
-    services = [GramService(schema, index, control, None) for index in range(3)]
+    pool = SimpleNamespace(task_count=1)
+    services = [GramService(schema, index, control, pool) for index in range(3)]
     handlers = {
         messages.RESUME_PATH: GramService.resume_session,
         messages.GRAM_PATH: GramService.compute_partials,
@@ -97,7 +104,7 @@ async def test_server_that_rejoins_and_owns_no_layer_receives_the_session():
 
     session = await run_job(0, 1, 2)
     assert await run_job(0, 1) == session
-    services[2] = GramService(schema, 2, control, None)
+    services[2] = GramService(schema, 2, control, pool)
     session = await run_job(0, 1, 2)
     assert session.layer_owners == (1,)
     assert await run_job(0, 1, 2) == session
@@ -116,6 +123,63 @@ async def test_new_session_cancels_the_queued_tasks_of_the_previous_one():
     with pytest.raises(UnavailableError, match="first was replaced"):
         await asyncio.wait_for(stage, 10)
     assert queued.cancelled()
+
+
+@pytest.mark.parametrize("kept_count", [0, 3, 2000])
+@pytest.mark.parametrize("task_count", [2, 64])
+def test_tasks_cover_every_product_once(kept_count, task_count):
+    sizes = (500_000, 70, 40_000, 9, 20_000, 70_000, 300, 200_000)
+    schema = build_schema({f"layer{i}.weight": np.zeros(n, "f4") for i, n in enumerate(sizes)})
+    widths, tiling = plan_sketch_widths(schema, (4,) * 8, 2000), get_tiling(schema)
+    session = messages.GramSession("session", (0, 0, 0, 0, 0, 1, 1, 2), widths)
+    row_ids, layers = tuple(f"update-int4-{i}" for i in range(kept_count + 500)), (0, 1, 2, 3, 5, 7)
+    request = messages.GramRequest(session, row_ids, tuple(range(kept_count)), (0,), layers)
+    tile_indexes, batches = range(0, len(tiling.tiles), 2), split_layer_batches(request)
+    assert len(batches) == 4
+    assert sorted(chain(*batches)) == list(layers)
+    counts = defaultdict(lambda: np.zeros(kept_count + 1))  # The last one is for the new pairs.
+    planned = plan_gram_tasks(schema, request, tile_indexes, task_count)
+    for batch, tasks in zip(batches, planned, strict=True):
+        for task in tasks:
+            assert set(task.sketch_widths) <= set(batch)
+            assert len(set(map(bool, task.sketch_widths.values()))) == 1
+            for segment in list_segments(tiling, task.tile_indexes, task.sketch_widths):
+                counts[segment.pieces[0].index][:-1][task.kept_rows] += 1
+                counts[segment.pieces[0].index][-1] += task.has_new_pairs
+    pieces = (piece for index in tile_indexes for piece in tiling.tiles[index])
+    assert set(counts) == {p.index for p in pieces if p.tensor.layer_index in layers}
+    assert all((count == 1).all() for count in counts.values())
+
+
+def test_request_without_kept_rows_is_restored_only_after_its_previous_pass():
+    session = messages.GramSession("session", (0,), (0,))
+    first = messages.GramRequest(session, tuple("abcd"), (), (0,), (0,), pass_number=3)
+    second = replace(first, row_ids=tuple("acde"), kept_indexes=(0, 2, 3), pass_number=4)
+    short = second.omit_kept_rows(first)
+    assert short.row_ids == ("e",)
+    assert short.restore_kept_rows(first) == second
+    reordered = replace(second, row_ids=tuple("cade"), kept_indexes=(2, 0, 3))
+    assert reordered.omit_kept_rows(first) == reordered
+    for previous in (None, replace(first, pass_number=2)):
+        with pytest.raises(UnavailableError, match="missed Gram pass 3"):
+            short.restore_kept_rows(previous)
+
+
+async def test_partial_sums_are_awaited_and_sent_only_once(monkeypatch):
+    monkeypatch.setattr(gram_partials, "_MAX_WAIT_SECONDS", 0.001)
+    partials, responses = gram_partials.PassPartials(0), []
+    request = messages.PartialsRequest(messages.GramSession("session", (0,), (0,)), 0, (0, 1))
+
+    async def send_request(*_):
+        if len(responses) == 2:
+            partials.add_batch([0, 1], {1: np.ones(3, np.float32)})
+        responses.append(await partials.answer_request(request))
+        return responses[-1]
+
+    fetched = await gram_partials.fetch_partials(SimpleNamespace(request=send_request), 1, request)
+    assert {index: list(entries) for index, entries in fetched.items()} == {1: [1, 1, 1]}
+    with pytest.raises(UnavailableError, match="already sent"):
+        await partials.answer_request(request)
 
 
 def test_step_conflicts_with_no_update_after_many_passes_and_a_retry(tmp_path, monkeypatch):
@@ -156,8 +220,10 @@ def test_step_conflicts_with_no_update_after_many_passes_and_a_retry(tmp_path, m
 def test_only_the_lost_layers_are_computed_again(
     tmp_path, monkeypatch, is_coordinator_killed, has_copies
 ):
-    module = "coordinator.precomputation"
-    constants = {f"{module}._MIN_PRODUCTS": 0, f"{module}._BATCH_ROWS": 1}
+    constants = {
+        "coordinator.precomputation._MIN_PRODUCTS": 0,
+        "coordinator.pass_schedule._BATCH_ROWS": 1,
+    }
     if has_copies:
         constants["compute.assignment._MIN_COPIED_PRODUCTS"] = 0
     Injector(tmp_path, monkeypatch, constants=constants)

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from layerfair.compute import saved_sketches
-from layerfair.compute.gram_task import compute_gram_rows
+from layerfair.compute import gram_sketch_task, saved_sketches
+from layerfair.compute.gram_sketch_task import compute_sketched_rows
 from layerfair.compute.row_objects import create_row_reference, get_tile_layout
 from layerfair.compute.saved_sketches import SketchSlots, delete_sketches
 from layerfair.compute.tile_loader import TileLoader
@@ -45,6 +45,8 @@ class Server:
 
         monkeypatch.setattr(TileLoader, "load_tile", record_load)
         monkeypatch.setattr(saved_sketches, "_BATCH_BYTES", 7000)
+        monkeypatch.setattr(gram_sketch_task, "_MIN_BATCH_ROWS", 4)
+        monkeypatch.setattr(gram_sketch_task, "_MAX_BATCH_ROWS", 4)
 
     def _store_row(self, generator, scale):
         tiling, layout = self.worker.tiling, self.worker.layout
@@ -62,7 +64,7 @@ class Server:
         self.loaded_ids.clear()
         ids = [[self.row_ids[row] for row in rows] for rows in (kept, new)]
         tile_indexes = range(len(self.worker.tiling.tiles))
-        return await compute_gram_rows(
+        return await compute_sketched_rows(
             worker or self.worker, *ids, True, WIDTHS, tile_indexes, slots
         )
 

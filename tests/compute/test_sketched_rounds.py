@@ -18,7 +18,10 @@ LIVE_COUNT = 8
 MANY_ROWS = {
     "aggregation.packed_matrix._MAX_DENSE_ROW_COUNT": 0,
     "compute.growing_gram._MIN_SHARED_BYTES": 1,
-    "compute.gram_service._MAX_BLOCK_BYTES": 100_000,
+    "compute.gram_plan._MAX_BLOCK_BYTES": 100_000,
+    "compute.gram_plan._MIN_BATCH_ENTRY_COUNT": 1,
+    "compute.gram_sketch_task._MIN_BATCH_ROWS": 1,
+    "compute.gram_sketch_task._MAX_BATCH_ROWS": 3,
     "compute.gram_driver._MAX_PASS_LAYER_ENTRIES": 20,
     "compute.pass_task._MAX_BLOCK_BYTES": 200_000,
 }

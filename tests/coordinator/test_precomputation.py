@@ -1,61 +1,84 @@
-"""When Gram passes start, on a simulated clock."""
+"""When Gram passes start, on a simulated clock, and how they end at the close."""
 
+import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from layerfair.coordinator import precomputation
+from layerfair.coordinator.pass_schedule import PassSchedule
+from layerfair.errors import UnavailableError
 
-UPDATE_COUNT, ARRIVAL_SECONDS, POLL_SECONDS = 400, 40, 0.25
-
-
-def get_pass_seconds(new_count):
-    return 1 + new_count / 100
+POLL_SECONDS = 0.1
 
 
-async def simulate_round(monkeypatch, round_seconds, min_updates, arrival_count, duration):
+def simulate_round(round_seconds, min_updates, update_rate, arrival_count, duration):
     """Return each pass's end and its number of updates. Updates arrive at a constant rate."""
-    clock, passes = SimpleNamespace(now=0.0), []
-    monkeypatch.setattr(precomputation, "time", SimpleNamespace(monotonic=lambda: clock.now))
-
-    async def run_pass(term, job, state):
-        clock.now += get_pass_seconds(state.update_count - (passes[-1][1] if passes else 0))
-        passes.append((clock.now, state.update_count))
-
-    async def load_checkpoint(published):
-        return SimpleNamespace(history={})
-
-    monkeypatch.setattr(precomputation, "_precompute_open_round", run_pass)
-    schema = SimpleNamespace(coordinate_count=10**11)
-    term = SimpleNamespace(load_checkpoint=load_checkpoint, schema=schema)
-    precomputer = precomputation.Precomputer(term, lambda: None)
-    settings = SimpleNamespace(round_seconds=round_seconds, min_updates=min_updates, paused=False)
-    while clock.now < duration:
-        state = SimpleNamespace(
-            has_closed_round=False,
-            open_round=SimpleNamespace(number=1),
-            published=None,
-            settings=settings,
-            update_count=min(arrival_count, int(UPDATE_COUNT * clock.now / ARRIVAL_SECONDS)),
-        )
-        await precomputer.start_pass_if_due(state, clock.now)
-        await precomputer.wait_for_pass()
-        clock.now += POLL_SECONDS
+    schedule, now, passes = PassSchedule(0.0), 0.0, []
+    while now < duration:
+        count = min(arrival_count, int(update_rate * now))
+        new_count = count - schedule.update_count
+        if new_count >= schedule.count_required_updates(now, round_seconds, min_updates):
+            schedule = schedule.record_pass(count, now, now := now + 1 + new_count / 100)
+            passes.append((now, count))
+        now += POLL_SECONDS
     return passes
 
 
-@pytest.mark.parametrize(
-    ("round_seconds", "min_updates"), [(ARRIVAL_SECONDS, 1), (0, UPDATE_COUNT)]
-)
-async def test_last_pass_ends_shortly_before_the_close(monkeypatch, round_seconds, min_updates):
-    passes = await simulate_round(
-        monkeypatch, round_seconds, min_updates, UPDATE_COUNT, ARRIVAL_SECONDS
+@pytest.mark.parametrize("is_closed_by_timer", [False, True])
+@pytest.mark.parametrize(("update_count", "seconds"), [(400, 40), (400, 600), (2000, 96)])
+def test_few_updates_remain_at_the_close(is_closed_by_timer, update_count, seconds):
+    settings, rate = (
+        (seconds, 1) if is_closed_by_timer else (0, update_count),
+        update_count / seconds,
     )
-    assert len(passes) <= 5
-    assert ARRIVAL_SECONDS - 1 <= passes[-1][0] <= ARRIVAL_SECONDS
-    assert UPDATE_COUNT - passes[-1][1] <= 30
+    passes = simulate_round(*settings, rate, update_count, seconds)
+    assert len(passes) <= update_count // 192 + 5
+    assert passes[-1][0] <= seconds + 0.5
+    assert update_count - passes[-1][1] <= 3 * rate + 1
 
 
-async def test_round_that_waits_for_one_update_has_computed_all_others(monkeypatch):
-    passes = await simulate_round(monkeypatch, 0, UPDATE_COUNT, UPDATE_COUNT - 1, 120)
-    assert passes[-1][1] == UPDATE_COUNT - 1
+@pytest.mark.parametrize("min_updates", [1, 400])
+def test_overdue_round_has_computed_all_updates(min_updates):
+    passes = simulate_round(0, min_updates, 10, 399, 120)
+    assert passes[-1][1] == 399
+    assert len(passes) <= 7
+
+
+@pytest.mark.parametrize("error", [None, UnavailableError("a server failed")])
+async def test_closed_round_waits_for_the_running_pass_and_cancels_the_next(monkeypatch, error):
+    running, jobs = asyncio.Future(), []
+
+    async def run_pass(term, job, *_):
+        jobs.append(job)
+        await running
+
+    monkeypatch.setattr(precomputation, "_precompute_rows", run_pass)
+    snapshot = SimpleNamespace(list=lambda _: [], revision=1)
+    term = SimpleNamespace(
+        load_checkpoint=AsyncMock(return_value=SimpleNamespace(history={})),
+        metadata=SimpleNamespace(read=AsyncMock(return_value=snapshot)),
+        schema=SimpleNamespace(coordinate_count=10**11),
+    )
+    state = SimpleNamespace(
+        has_closed_round=False,
+        open_round=SimpleNamespace(number=1),
+        published=None,
+        settings=SimpleNamespace(round_seconds=600, min_updates=1),
+        update_count=400,
+    )
+    precomputer = precomputation.Precomputer(term, iter(range(9)).__next__)
+    await precomputer.start_pass_if_due(state, 0)
+    await asyncio.sleep(0.01)
+    precomputer.start_final_pass(state, snapshot)
+    waiting = asyncio.create_task(precomputer.wait_for_pass())
+    await asyncio.sleep(0.01)
+    assert not waiting.done()
+    running.set_exception(error) if error else running.set_result(None)
+    assert await asyncio.gather(waiting, return_exceptions=True) == [error]
+    await asyncio.sleep(0.01)
+    assert jobs == [0]
+    precomputer.start_final_pass(state, snapshot)
+    await asyncio.sleep(0.01)
+    assert jobs == [0, 2]

@@ -15,7 +15,9 @@ from layerfair.tensors.sketches import round_row_count
 from layerfair.tensors.tiles import get_tiling
 
 # Of the copies of Gram matrices on one server.
-_MAX_COPY_BYTES = 128 << 20
+_MAX_COPY_BYTES = 480 << 20
+# The number of copies changes only at multiples of this, since each change starts a new session.
+_COPY_ROW_STEP = 1024
 # Rows² x values of the mean layer. With fewer, a copy costs more than it is likely to save.
 _MIN_COPIED_PRODUCTS = 1e9
 
@@ -49,11 +51,12 @@ def assign_layers(
 
     Partitions for more rows are unions of those for fewer.
     """
+    copied_count = min(round_row_count(row_count), row_count + -row_count % _COPY_ROW_STEP)
     row_count, layers = round_row_count(row_count), list_layer_shapes(schema)
     partitions = partition_layers(layers, row_count, frozen_indexes)
     copy_count = 0
     if row_count**2 * schema.coordinate_count > _MIN_COPIED_PRODUCTS * len(layers):
-        copy_bytes = 2 * row_count**2 * len(layers) / len(server_indexes)  # Float32 triangles.
+        copy_bytes = 2 * copied_count**2 * len(layers) / len(server_indexes)  # Float32 triangles.
         max_failure_count = max(0, len(server_indexes) - get_majority_count(server_count))
         copy_count = min(max_failure_count, int(_MAX_COPY_BYTES / copy_bytes))
     holders = [

@@ -3,9 +3,10 @@
 import asyncio
 import logging
 import math
+import time
 import uuid
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -57,6 +58,10 @@ class GramMemory:
     """None if what the servers hold is unknown."""
     frozen_indexes: tuple[int, ...] = ()
     """The layers that no live update changed, in the last round whose result depended on that."""
+    wait_for_precomputation: Callable[[], Awaitable[None]] | None = None
+    """Ends the earlier jobs, before a closed round's first stage."""
+    _last_request: messages.GramRequest | None = None
+    """The latest pass of `session`."""
     _layer_sets: list[_LayerSet] = field(default_factory=list)
     _server_indexes: tuple[int, ...] = ()
     """The servers of the latest job. Any other may lack `session`."""
@@ -70,6 +75,10 @@ class GramMemory:
         is_closed: bool = False,
     ) -> messages.GramSession:
         """Compute only the entries that the servers lack. Rows are immutable objects."""
+        if is_closed and self.wait_for_precomputation:
+            started_at = time.monotonic()
+            await self.wait_for_precomputation()
+            job.timings.setdefault("precompute", time.monotonic() - started_at)
         server_count = job.control.table.server_count
         owners, *copy_holders = assign_layers(
             self.schema, max_row_count, server_count, job.server_indexes, self.frozen_indexes
@@ -86,8 +95,11 @@ class GramMemory:
         required_ids = set(row_ids)
         kept_ids = [row_id for row_id in first.summary.row_ids if row_id in required_ids]
         ordered_ids = tuple(dict.fromkeys([*kept_ids, *row_ids]))
-        for layer_set in self._layer_sets:
-            await _extend_rows(job, session, layer_set, ordered_ids, is_closed)
+        last = self._last_request
+        if not (last and (last.row_ids, last.owner_indexes) == (ordered_ids, job.owner_indexes)):
+            # The layers with the fewest rows can begin while later rows are still being fetched.
+            for layer_set in reversed(self._layer_sets):
+                await self._extend_rows(job, session, layer_set, ordered_ids, is_closed)
         if others:
             parts = [await asyncio.to_thread(s.summary.export_rows) for s in self._layer_sets]
             await asyncio.to_thread(first.summary.replace_rows, ordered_ids, (), parts)
@@ -102,6 +114,7 @@ class GramMemory:
 
     async def _resume_session(self, job: Job, session: messages.GramSession) -> None:
         """Keep the matrices that outlasted a failure or an earlier coordinator."""
+        self._last_request = None
         responses = await job.run_stage(messages.RESUME_PATH, session)
         # A copy may lag, and a pass that failed may have extended only some servers' matrices.
         layers_by_rows: dict[tuple[str, ...], list[int]] = defaultdict(list)
@@ -124,26 +137,33 @@ class GramMemory:
         if missing or not self._layer_sets:
             self._layer_sets.append(_LayerSet(tuple(sorted(missing))))
 
-
-async def _extend_rows(
-    job: Job,
-    session: messages.GramSession,
-    layer_set: _LayerSet,
-    ordered_ids: tuple[str, ...],
-    is_closed: bool,
-) -> None:
-    summary, layer_indexes = layer_set.summary, layer_set.layer_indexes
-    kept = tuple(summary.find_prefix(ordered_ids))
-    for row_count in split_passes(len(kept), len(ordered_ids), len(layer_indexes)):
-        pass_ids, is_last = ordered_ids[:row_count], is_closed and row_count == len(ordered_ids)
-        request = messages.GramRequest(
-            session, pass_ids, kept, job.owner_indexes, layer_indexes, is_last
-        )
-        await job.run_stage(messages.GRAM_PATH, request)
-        responses = await job.run_stage(messages.REDUCE_PATH, session)
-        parts = [safetensors.numpy.load(response)["summary"] for response in responses if response]
-        await asyncio.to_thread(summary.replace_rows, pass_ids, kept, parts)
-        kept = tuple(range(row_count))
+    async def _extend_rows(
+        self,
+        job: Job,
+        session: messages.GramSession,
+        layer_set: _LayerSet,
+        ordered_ids: tuple[str, ...],
+        is_closed: bool,
+    ) -> None:
+        summary, layer_indexes = layer_set.summary, layer_set.layer_indexes
+        kept = tuple(summary.find_prefix(ordered_ids))
+        for row_count in split_passes(len(kept), len(ordered_ids), len(layer_indexes)):
+            pass_ids, previous = ordered_ids[:row_count], self._last_request
+            request = self._last_request = messages.GramRequest(
+                session,
+                pass_ids,
+                kept,
+                job.owner_indexes,
+                layer_indexes,
+                is_last=is_closed and row_count == len(ordered_ids),
+                is_closed=is_closed,
+                pass_number=previous.pass_number + 1 if previous else 0,
+            )
+            await job.run_stage(messages.GRAM_PATH, request.omit_kept_rows(previous))
+            responses = await job.run_stage(messages.REDUCE_PATH, session)
+            parts = [safetensors.numpy.load(body)["summary"] for body in responses if body]
+            await asyncio.to_thread(summary.replace_rows, pass_ids, kept, parts)
+            kept = tuple(range(row_count))
 
 
 def split_passes(kept_count: int, row_count: int, layer_count: int) -> list[int]:

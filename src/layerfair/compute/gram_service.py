@@ -2,14 +2,15 @@
 
 Each server computes new rows over its own chunks for all layers. It then sums all servers' rows
 for its own layers and keeps them, so that a later pass computes and sends only what is new.
+The summing starts with the Gram stage, so the reduce stage only awaits its last batch of layers.
 Nothing here is agreed state: any coordinator may resume a session, and losing a layer costs time.
 """
 
 import asyncio
-import itertools
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NoReturn, TypeVar
 
 import numpy as np
@@ -19,21 +20,20 @@ from layerfair._support.concurrency import gather_or_cancel, get_first_result
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation.packed_matrix import Entries
 from layerfair.compute import messages
-from layerfair.compute.assignment import assign_chunks, list_layer_shapes, split_share
+from layerfair.compute.assignment import assign_chunks, list_layer_shapes
 from layerfair.compute.gram_copies import GramCopies, export_new_rows
-from layerfair.compute.gram_task import compute_gram_rows
-from layerfair.compute.growing_gram import GrowingGram, count_new_entries, sum_entries
+from layerfair.compute.gram_partials import PassPartials, compute_batch, fetch_partials
+from layerfair.compute.gram_plan import GramTask, plan_gram_tasks, split_layer_batches
+from layerfair.compute.growing_gram import GrowingGram, MatrixLock, count_new_entries, sum_entries
 from layerfair.compute.messages import GramSession
-from layerfair.compute.row_objects import get_tile_layout, split_row_blocks
-from layerfair.compute.saved_sketches import SketchSlots, delete_sketches
+from layerfair.compute.row_objects import get_tile_layout
+from layerfair.compute.saved_sketches import SketchDeletion
 from layerfair.compute.substitute_tiles import SubstituteFetcher
 from layerfair.compute.worker import WorkerPool
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerClient
 from layerfair.tensors import ModelSchema
 
-# With more bytes in a tile of the kept rows, tasks divide the rows as well as the tiles.
-_MAX_BLOCK_BYTES = 20 << 20
 # Summing fewer entries a layer holds the GIL most of the time.
 _MIN_THREADED_ENTRY_COUNT = 100_000
 
@@ -46,16 +46,29 @@ class _SessionState:
 
     session: GramSession
     totals: dict[int, GrowingGram]
-    """Those of this server's layers, except while a pass changes them."""
+    """Those of this server's layers. They change only while the service's lock is held."""
     copies: GramCopies
     request: messages.GramRequest | None = None
-    partials: dict[int, Entries] = field(default_factory=dict)
-    is_reduced: asyncio.Event = field(default_factory=asyncio.Event)
+    partials: PassPartials = field(default_factory=lambda: PassPartials(0))
+    reduction: asyncio.Task[bytes] | None = None
     is_replaced: asyncio.Event = field(default_factory=asyncio.Event)
 
     async def raise_when_replaced(self) -> NoReturn:
         await self.is_replaced.wait()
         raise UnavailableError(f"session {self.session.session_id} was replaced")
+
+    def select_pass(self, pass_number: int) -> PassPartials:
+        """An owner's request for a pass's sums may arrive before the coordinator's request."""
+        if pass_number < self.partials.pass_number:
+            raise UnavailableError(f"Gram pass {pass_number} has ended")
+        if pass_number > self.partials.pass_number:
+            self.partials = PassPartials(pass_number)
+        return self.partials
+
+    def cancel_tasks(self) -> None:
+        self.copies.cancel_updates()
+        if self.reduction:
+            self.reduction.cancel()
 
 
 def _count_rows(totals: dict[int, GrowingGram]) -> int:
@@ -73,8 +86,9 @@ class GramService:
         self._schema = schema
         self._layers = list_layer_shapes(schema)
         self._state: _SessionState | None = None
-        self._export_lock = asyncio.Lock()
+        self._lock = MatrixLock()
         self._sketch_slots: dict[str, int] = {}
+        self._sketch_deletion = SketchDeletion(pool)
         self._substitutes = SubstituteFetcher(schema, server_index, control.table, pool)
 
     async def resume_session(self, session: GramSession) -> bytes:
@@ -82,7 +96,7 @@ class GramService:
         previous, matrices, own_index = self._state, {}, self._server_index
         if previous:
             previous.is_replaced.set()
-            previous.copies.cancel_updates()
+            previous.cancel_tasks()
             matrices = {
                 index: matrix
                 for index, matrix in (previous.copies.matrices | previous.totals).items()
@@ -90,16 +104,22 @@ class GramService:
             }
         copies = {i: matrix for i, matrix in matrices.items() if session.has_copy(i, own_index)}
         totals = {i: item for i, item in matrices.items() if session.layer_owners[i] == own_index}
-        self._state = _SessionState(session, totals, GramCopies(own_index, self._control, copies))
-        return await asyncio.to_thread(self._describe_holdings, dict(totals))
+        holder = GramCopies(own_index, self._control, copies, self._lock)
+        self._state = _SessionState(session, totals, holder)
+        return await self._lock.run_in_thread(self._describe_holdings, totals)
 
     async def compute_partials(self, request: messages.GramRequest) -> bytes:
         """A later session cancels the remaining tasks, which would delay its own."""
         state = self._get_state(request.session)
-        state.request, state.partials = request, {}
-        state.is_reduced.clear()
-        state.partials = await get_first_result(
-            [self._compute_new_rows(request), state.raise_when_replaced()]
+        request = state.request = request.restore_kept_rows(state.request)
+        partials = state.select_pass(request.pass_number)
+        if request.is_closed:
+            state.copies.cancel_updates()  # They would delay the publication.
+        state.reduction = asyncio.create_task(self._reduce_batches(state, request, partials))
+        # After a failure, no reduce stage may come to retrieve the exception.
+        state.reduction.add_done_callback(lambda task: task.cancelled() or task.exception())
+        await get_first_result(
+            [self._compute_new_rows(request, partials), state.raise_when_replaced()]
         )
         self._substitutes.watch_owners(request.row_ids, request.owner_indexes)
         return b""
@@ -111,115 +131,102 @@ class GramService:
 
     def cancel_tasks(self) -> None:
         self._substitutes.cancel_tasks()
+        self._sketch_deletion.cancel_timer()
         if self._state:
-            self._state.copies.cancel_updates()
+            self._state.cancel_tasks()
 
     async def get_partials(self, request: messages.PartialsRequest) -> bytes:
-        partials = self._get_state(request.session).partials
-        return safetensors.numpy.save(
-            {str(index): partials[index] for index in request.layer_indexes if index in partials}
-        )
+        state = self._get_state(request.session)
+        response = state.select_pass(request.pass_number).answer_request(request)
+        return await get_first_result([response, state.raise_when_replaced()])
 
     async def export_copies(self, request: messages.CopyRequest) -> bytes:
-        state = self._get_state(request.session)
-        await get_first_result([state.is_reduced.wait(), state.raise_when_replaced()])
-        async with self._export_lock:
-            response = await asyncio.to_thread(export_new_rows, dict(state.totals), request)
-        self._get_state(request.session)  # A later session may have changed the matrices.
-        return response
+        totals = self._get_state(request.session).totals
+        return await self._lock.run_in_thread(export_new_rows, totals, request)
 
     async def reduce_partials(self, session: GramSession) -> bytes:
-        """Extend this server's layers by the new rows. Return their sum over trainable layers."""
+        """Return the sum of the new rows over this server's trainable layers, once it has them."""
         state = self._get_state(session)
-        request = state.request
-        assert request is not None  # For the type checker: a session's stages run in order.
-        owners = session.layer_owners
-        indexes = tuple(i for i in request.layer_indexes if owners[i] == self._server_index)
-        if not indexes:
+        request, reduction = state.request, state.reduction
+        assert request  # For the type checker: a session's stages run in order.
+        assert reduction
+        await asyncio.wait([reduction])
+        self._get_state(session)  # A later session cancels the reduction.
+        response = reduction.result()
+        if not request.is_closed:
             state.copies.start_update(request)
-            return b""
-
-        async def fetch_partials(owner: int) -> dict[int, Entries]:
-            if owner == self._server_index:
-                return state.partials
-            body = encode_json(messages.PartialsRequest(session, indexes))
-            response = await self._control.request(owner, messages.PARTIALS_PATH, body)
-            return {int(key): value for key, value in safetensors.numpy.load(response).items()}
-
-        def extend_totals(batch: Sequence[int]) -> dict[int, Entries]:
-            return {
-                index: totals[index].replace_rows(
-                    request.row_ids,
-                    request.kept_indexes,
-                    [part[index] for part in parts if index in part],
-                )
-                for index in batch
-            }
-
-        parts = await gather_or_cancel(map(fetch_partials, request.owner_indexes))
-        async with self._export_lock:
-            self._get_state(session)  # A later session may have taken over the matrices.
-            totals = {index: state.totals.pop(index, GrowingGram()) for index in indexes}
-        entry_count = count_new_entries(len(request.kept_indexes), len(request.row_ids))
-        thread_count = self._pool.worker_count if entry_count >= _MIN_THREADED_ENTRY_COUNT else 1
-        batches = await gather_or_cancel(
-            asyncio.to_thread(extend_totals, indexes[first::thread_count])
-            for first in range(min(thread_count, len(indexes)))
-        )
-        new_rows = {index: rows for batch in batches for index, rows in batch.items()}
-        summary = await asyncio.to_thread(self._summarize_layers, new_rows)
-        state.totals |= totals
-        state.is_reduced.set()
-        self._get_state(session).copies.start_update(request)
-        return safetensors.numpy.save({"summary": summary})
+        return response
 
     async def lend_matrices(
         self, session: GramSession, solve: Callable[[dict[int, GrowingGram]], Awaitable[T]]
     ) -> T:
         """Call `solve` with this server's matrices. A later session cancels it."""
         state = self._get_state(session)
-        state.partials, self._sketch_slots = {}, {}
-        solving = asyncio.ensure_future(
-            get_first_result([solve(dict(state.totals)), state.raise_when_replaced()])
-        )
-        # Freeing their pages takes about as long as the solves, which leave most workers idle.
-        await gather_or_cancel([solving, self._pool.run(delete_sketches)])
+        state.copies.cancel_updates()
+        if request := state.request:  # The last pass may have ended long before the close.
+            self._substitutes.watch_owners(request.row_ids, request.owner_indexes)
+        result = await get_first_result([solve(dict(state.totals)), state.raise_when_replaced()])
         self._get_state(session)  # A later session may have changed the matrices.
-        return solving.result()
+        self._sketch_slots = {}
+        self._sketch_deletion.start_timer()
+        return result
 
-    async def _compute_new_rows(self, request: messages.GramRequest) -> dict[int, Entries]:
+    async def _compute_new_rows(
+        self, request: messages.GramRequest, partials: PassPartials
+    ) -> None:
         share = assign_chunks(self._layout, request.owner_indexes)[self._server_index]
         await self._substitutes.fetch_rows(request.row_ids, request.owner_indexes)
         self._substitutes.watch_owners(request.row_ids, request.owner_indexes)
-        kept_count, pool = len(request.kept_indexes), self._pool
-        kept_ids, new_ids = request.row_ids[:kept_count], request.row_ids[kept_count:]
-        if not new_ids:
-            return {}
-        widths = {index: request.session.sketch_widths[index] for index in request.layer_indexes}
-        blocks = split_row_blocks(self._schema, kept_ids, _MAX_BLOCK_BYTES)
-        run_count = -(-pool.task_count // len(blocks))
-        runs = split_share(self._schema, self._layout, share, widths, run_count)
-        pairs = list(itertools.product(sorted(runs, key=len, reverse=True), blocks))
+        await self._sketch_deletion.finish_now()
         slots = [self._sketch_slots.setdefault(i, len(self._sketch_slots)) for i in request.row_ids]
+        tile_indexes, pool = sorted(share.home + share.substitute), self._pool
+        batches = plan_gram_tasks(self._schema, request, tile_indexes, pool.task_count)
 
-        async def run_task(run: Sequence[int], rows: slice) -> dict[int, Entries]:
-            saved = SketchSlots(slots[rows] + slots[kept_count:], not request.is_last)
-            return await pool.run(
-                compute_gram_rows, kept_ids[rows], new_ids, rows == blocks[-1], widths, run, saved
+        async def run_batch(layer_indexes: Sequence[int], tasks: Sequence[GramTask]) -> None:
+            partials.add_batch(layer_indexes, await compute_batch(pool, request, tasks, slots))
+
+        # The pool's queue is FIFO, so the batches finish in order.
+        await gather_or_cancel(map(run_batch, split_layer_batches(request), batches))
+
+    async def _reduce_batches(
+        self, state: _SessionState, request: messages.GramRequest, partials: PassPartials
+    ) -> bytes:
+        """Extend this server's layers by the new rows. Return the response of the reduce stage."""
+        session, own_index = request.session, self._server_index
+        entry_count = count_new_entries(len(request.kept_indexes), len(request.row_ids))
+        new_rows: dict[int, Entries] = {}
+
+        async def fetch_part(indexes: tuple[int, ...], source: int) -> dict[int, Entries]:
+            if source == own_index:
+                return await partials.take_layers(indexes)
+            query = messages.PartialsRequest(session, request.pass_number, indexes)
+            return await fetch_partials(self._control, source, query)
+
+        def extend_totals(indexes: Sequence[int], parts: Sequence[dict[int, Entries]]) -> None:
+            for index in indexes:
+                entries = [part[index] for part in parts if index in part]
+                total = state.totals[index]
+                new_rows[index] = total.replace_rows(request.row_ids, request.kept_indexes, entries)
+
+        async def reduce_batch(indexes: tuple[int, ...]) -> None:
+            parts = await gather_or_cancel(fetch_part(indexes, i) for i in request.owner_indexes)
+            state.totals |= {i: GrowingGram() for i in indexes if i not in state.totals}
+            count = self._pool.worker_count if entry_count >= _MIN_THREADED_ENTRY_COUNT else 1
+            await self._lock.run_in_threads(
+                [
+                    partial(extend_totals, indexes[i::count], parts)
+                    for i in range(len(indexes[:count]))
+                ]
             )
 
-        results = await gather_or_cancel(itertools.starmap(run_task, pairs))
-        entry_count = count_new_entries(kept_count, len(request.row_ids))
-        partials: dict[int, Entries] = {}
-        for (_, rows), result in zip(pairs, results, strict=True):
-            for index, part in result.items():
-                if index not in partials and len(part) == entry_count:
-                    partials[index] = part
-                    continue
-                total = partials[index] if index in partials else np.zeros(entry_count, part.dtype)
-                partials[index] = total.astype(np.result_type(total, part), copy=False)
-                partials[index][rows.start * len(new_ids) :][: len(part)] += part
-        return partials
+        batches = [
+            tuple(index for index in batch if session.layer_owners[index] == own_index)
+            for batch in split_layer_batches(request)
+        ]
+        if not await gather_or_cancel(map(reduce_batch, filter(None, batches))):
+            return b""
+        summary = await asyncio.to_thread(self._summarize_layers, new_rows)
+        return safetensors.numpy.save({"summary": summary})
 
     def _summarize_layers(self, rows: dict[int, Entries]) -> Entries:
         parts = [item for i, item in sorted(rows.items()) if not self._layers[i].is_buffer]

@@ -4,13 +4,15 @@ Servers exchange new rows as one vector: each kept row's products with the new r
 lower triangle, and their exact squared norms, which a sketch's diagonal only estimates.
 """
 
+import asyncio
 import itertools
 import mmap
 import os
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
-from typing import Any
+from functools import partial
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -33,6 +35,8 @@ _MAX_FLOAT32_ENTRY = 1e35
 # Pickling a smaller matrix is faster than passing its file descriptor.
 _MIN_SHARED_BYTES = 2 << 20
 
+T = TypeVar("T")
+
 
 def count_new_entries(kept_count: int, row_count: int) -> int:
     return (row_count - kept_count) * (row_count + kept_count + 3) // 2
@@ -54,6 +58,24 @@ def sum_entries(parts: Sequence[Entries], entry_count: int) -> Entries:
         total = total.astype(np.result_type(total, narrow_entries(sums)), copy=False)
         total[batch] = sums
     return total
+
+
+class MatrixLock:
+    """Held until the threads that use the matrices end, also if their caller is cancelled."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+
+    async def run_in_threads(self, calls: Sequence[Callable[[], T]]) -> list[T]:
+        await self._lock.acquire()
+        tasks = [asyncio.create_task(asyncio.to_thread(call)) for call in calls]
+        finished = asyncio.gather(*tasks, return_exceptions=True)
+        finished.add_done_callback(lambda _: self._lock.release())
+        await asyncio.shield(finished)
+        return [task.result() for task in tasks]
+
+    async def run_in_thread(self, function: Callable[..., T], *arguments: object) -> T:
+        return (await self.run_in_threads([partial(function, *arguments)]))[0]
 
 
 class _SharedEntries:

@@ -1,10 +1,12 @@
 """The requests that the coordinator sends to every server, in the order of a round's stages."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import Self
 
 from layerfair._support.json_arrays import JsonFloat64Array
 from layerfair.aggregation import Assessment, LayerSolution, RoundPlan
 from layerfair.aggregation.passes.records import LayerSum
+from layerfair.errors import UnavailableError
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.storage.layout import ObjectReference, StoredModel
 
@@ -14,7 +16,7 @@ REDUCE_PATH = "/compute/reduce"
 SOLVE_PATH = "/compute/solve"
 ASSEMBLE_PATH = "/compute/assemble"
 RELEASE_PATH = "/compute/release"
-# Between servers, during the reduce and assemble stages.
+# Between servers, during the gram and assemble stages.
 PARTIALS_PATH = "/compute/partials"
 COPY_PATH = "/compute/copy"
 PAYLOADS_PATH = "/compute/payloads"
@@ -69,11 +71,36 @@ class GramRequest:
     layer_indexes: tuple[int, ...]
     is_last: bool = False
     """Whether it completes the matrices of a closed round."""
+    is_closed: bool = False
+    pass_number: int = 0
+    """Increases within a session."""
+    dropped_indexes: tuple[int, ...] | None = None
+    """If set, `row_ids` has only the new rows, and the previous pass's others are kept in order."""
+
+    def omit_kept_rows(self, previous: Self | None) -> Self:
+        """Return the shorter form if it can express this request. 5,000 row IDs take 300 KB."""
+        kept_ids = self.row_ids[: len(self.kept_indexes)]
+        if previous is None or not kept_ids:
+            return self
+        dropped = tuple(sorted(set(range(len(previous.row_ids))).difference(self.kept_indexes)))
+        new_ids = self.row_ids[len(kept_ids) :]
+        short = replace(self, row_ids=new_ids, kept_indexes=(), dropped_indexes=dropped)
+        return short if short.restore_kept_rows(previous) == self else self
+
+    def restore_kept_rows(self, previous: Self | None) -> Self:
+        if self.dropped_indexes is None:
+            return self
+        if previous is None or previous.pass_number != self.pass_number - 1:
+            raise UnavailableError(f"the server has missed Gram pass {self.pass_number - 1}")
+        kept = tuple(sorted(set(range(len(previous.row_ids))).difference(self.dropped_indexes)))
+        row_ids = (*(previous.row_ids[index] for index in kept), *self.row_ids)
+        return replace(self, row_ids=row_ids, kept_indexes=kept, dropped_indexes=None)
 
 
 @dataclass(frozen=True)
 class PartialsRequest:
     session: GramSession
+    pass_number: int
     layer_indexes: tuple[int, ...]
 
 
@@ -81,8 +108,8 @@ class PartialsRequest:
 class CopyRequest:
     session: GramSession
     row_ids: tuple[str, ...]
-    kept_counts: dict[int, int]
-    """By layer index, how many of the first rows the copy already has."""
+    """Those that the copies already have."""
+    layer_indexes: tuple[int, ...]
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ A file holds one sketch of every row, at the row's slot. A record is a checksum,
 or corrupt record fails its checksum, and is computed again. See journal/saved-sketches.md.
 """
 
+import asyncio
 import os
 import shutil
 from collections.abc import Sequence
@@ -17,12 +18,14 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from layerfair.compute.piece_rows import Matrix
-from layerfair.compute.worker import Worker
+from layerfair.compute.worker import Worker, WorkerPool
+from layerfair.errors import UnavailableError
 
 Indexes = NDArray[np.int64]
 # The records of a batch stay in the processor's cache between their checksums and their decoding.
 _BATCH_BYTES = 256 << 10
 _CHECKSUM_WORDS = 4
+_DELETION_DELAY_SECONDS = 3.0
 
 
 @dataclass(frozen=True)
@@ -47,6 +50,36 @@ async def delete_sketches(worker: Worker) -> None:
     with suppress(OSError):
         for path in list(worker.scratch.sketches.iterdir()):
             path.unlink(missing_ok=True)
+
+
+class SketchDeletion:
+    """Deletes a solved round's sketches after its publication, which freeing them would delay."""
+
+    def __init__(self, pool: WorkerPool) -> None:
+        self._pool = pool
+        self._is_due = asyncio.Event()
+        self._task: asyncio.Task[None] | None = None
+
+    def start_timer(self) -> None:
+        if not self._task or self._task.done():
+            self._is_due.clear()
+            self._task = asyncio.create_task(self._delete_when_due())
+
+    async def finish_now(self) -> None:
+        """Call before saving other sketches."""
+        self._is_due.set()
+        if self._task and not self._task.done():
+            await asyncio.wait([self._task])
+
+    def cancel_timer(self) -> None:
+        if self._task:
+            self._task.cancel()
+
+    async def _delete_when_due(self) -> None:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._is_due.wait(), _DELETION_DELAY_SECONDS)
+        with suppress(UnavailableError):  # The next round overwrites and deletes them.
+            await self._pool.run(delete_sketches)
 
 
 class SavedSketches:

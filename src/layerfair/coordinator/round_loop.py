@@ -92,6 +92,7 @@ class Coordinator:
         self._grams = GramMemory(term.schema)
         self._guard_check = GuardCheck(term)
         self._precomputer = Precomputer(term, self._create_job)
+        self._grams.wait_for_precomputation = self._precomputer.wait_for_pass
 
     async def run(self, failures: TaskFailures) -> None:
         scratch = Scratch(self.term.config.data_directory, self.term.model_name)
@@ -233,10 +234,8 @@ class Coordinator:
         return job
 
     async def _publish_round(self, state: RoundState, state_snapshot: Snapshot) -> None:
-        started_at = time.monotonic()
-        await self._precomputer.wait_for_pass()  # Jobs that share `_grams` must not overlap.
+        self._precomputer.stop_passes()
         job = self._create_job()
-        job.timings["precompute"] = time.monotonic() - started_at
         self.term.is_publishing = True
         try:
             publication = publish_closed_round(self.term, self._lookup, job, state, state_snapshot)

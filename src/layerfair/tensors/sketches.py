@@ -48,6 +48,8 @@ def plan_sketch_widths(
     if row_count < _MIN_ROW_COUNT:
         return (0,) * len(schema.layers)
     min_compression = _MIN_COMPRESSION / (1 if row_count < _MIN_LOW_COMPRESSION_ROW_COUNT else 2)
+    if row_count > _MAX_TWO_PASS_ROW_COUNT:
+        min_compression = 1  # Even then, the products are float32 and need no read of the rows.
     piece_size = max((piece.size for piece in get_tiling(schema).pieces), default=0)
 
     def plan_width(layer: Layer, bit_count: int) -> int:
