@@ -29,9 +29,11 @@ def count_packed_entries(slot_count: int) -> int:
     return STRIP_ROW_COUNT**2 * strip_count * (strip_count + 1) // 2
 
 
-def split_rows(row_count: int, column_count: int) -> list[slice]:
-    """Return batches of rows whose temporary arrays stay in the processor's cache."""
-    length = max(1, _BATCH_ENTRY_COUNT // max(1, column_count))
+def split_rows(
+    row_count: int, column_count: int, entry_count: int = _BATCH_ENTRY_COUNT
+) -> list[slice]:
+    """Return batches of rows. By default, their temporary arrays stay in the processor's cache."""
+    length = max(1, entry_count // max(1, column_count))
     return [slice(i, min(row_count, i + length)) for i in range(0, row_count, length)]
 
 

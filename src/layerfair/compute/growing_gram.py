@@ -34,6 +34,8 @@ from layerfair.aggregation.records import FloatArray
 _MAX_FLOAT32_ENTRY = 1e35
 # Pickling a smaller matrix is faster than passing its file descriptor.
 _MIN_SHARED_BYTES = 2 << 20
+# Each NumPy call in a thread may wait 5 ms for the event loop's GIL, so batches exceed the cache.
+_BATCH_ENTRY_COUNT = 1 << 20
 
 T = TypeVar("T")
 
@@ -42,20 +44,24 @@ def count_new_entries(kept_count: int, row_count: int) -> int:
     return (row_count - kept_count) * (row_count + kept_count + 3) // 2
 
 
+def _fits_float32(entries: Entries) -> bool:
+    return bool(max(entries.max(initial=0), -entries.min(initial=0)) < _MAX_FLOAT32_ENTRY)
+
+
 def narrow_entries(entries: Entries) -> Entries:
     """Convert to float32 if they fit. Its rounding is no worse than that of the summed products."""
-    magnitude = max(entries.max(initial=0), -entries.min(initial=0))
-    return entries.astype(np.float32, copy=False) if magnitude < _MAX_FLOAT32_ENTRY else entries
+    return entries.astype(np.float32, copy=False) if _fits_float32(entries) else entries
 
 
 def sum_entries(parts: Sequence[Entries], entry_count: int) -> Entries:
     """Sum in float64 and in order, so that the result does not depend on timing."""
     total: Entries = np.empty(entry_count, np.float32)
-    for batch in split_rows(entry_count, 1):
+    for batch in split_rows(entry_count, 1, _BATCH_ENTRY_COUNT):
         sums = np.zeros(batch.stop - batch.start)
         for part in parts:
             sums += part[batch]
-        total = total.astype(np.result_type(total, narrow_entries(sums)), copy=False)
+        if not _fits_float32(sums):
+            total = total.astype(np.float64, copy=False)
         total[batch] = sums
     return total
 
@@ -144,9 +150,11 @@ class GrowingGram:
         self._reserve_slots(len(row_ids), new_rows.dtype)
         self._slots = np.concatenate([self._slots[kept], free_slots[:new_count]])
         for indexes in self._locate_new_entries(len(kept)):
-            # Only a row whose norm overflowed has such products, and it counts as zero.
             batch, remaining = remaining[: len(indexes)], remaining[len(indexes) :]
-            self._entries.values[indexes] = np.where(np.isfinite(batch), batch, 0)
+            if batch.dtype != np.float32:
+                # Only a row whose norm overflowed has such products, and it counts as zero.
+                batch = np.where(np.isfinite(batch), batch, 0)
+            self._entries.values[indexes] = batch
         self._squared_norms = np.concatenate([self._squared_norms[kept], remaining])
         self.row_ids = row_ids
         return new_rows
@@ -166,8 +174,8 @@ class GrowingGram:
     def _locate_new_entries(self, kept_count: int) -> Iterator[Indexes]:
         matrix = PackedMatrix.from_entries(self._entries.values, self._slots)
         kept, new = np.split(np.arange(len(matrix)), [kept_count])
-        for batch in split_rows(len(kept), len(new)):
+        for batch in split_rows(len(kept), len(new), _BATCH_ENTRY_COUNT):
             yield matrix.locate_entries(kept[batch, None], new).ravel()
-        for batch in split_rows(len(new), len(new)):
+        for batch in split_rows(len(new), len(new), _BATCH_ENTRY_COUNT):
             rows, columns = new[batch, None], new[: batch.stop]
             yield matrix.locate_entries(rows, columns)[rows >= columns]
