@@ -62,6 +62,7 @@ def complete_task(model, store_targets):
 
 def test_concurrent_members_give_the_same_file(published):
     results = []
+    assert threads._choose_max_member_count(published[0]) > 3
     for thread_count in (1, 3):
         torch.set_num_threads(thread_count)
         results.append(complete_task(published[0], lambda member_id, _: member_id != "7"))
@@ -93,13 +94,17 @@ def test_memory_limit_moves_threads_into_the_operators(
         assert set(map_members(lambda _: torch.get_num_threads(), range(8))) == {expected}
 
 
-@pytest.mark.parametrize("max_norm", [None, 0.5])
-def test_program_that_writes_to_its_weights_runs_one_member_at_a_time(tmp_path, max_norm):
-    module = nn.Sequential(nn.Embedding(4, 3, max_norm=max_norm), nn.Linear(3, 2))
+@pytest.mark.parametrize(
+    ("width", "max_norm", "is_sequential"), [(512, None, False), (512, 0.5, True), (3, None, True)]
+)
+def test_program_that_is_small_or_writes_to_its_weights_runs_one_member_at_a_time(
+    tmp_path, width, max_norm, is_sequential
+):
+    module = nn.Sequential(nn.Embedding(4, width, max_norm=max_norm), nn.Linear(width, 2))
     model, _ = publish_model(tmp_path, module, example_inputs=torch.ones(1).long())
     torch.set_num_threads(2)
     with threads.open_program_map(model) as map_members:
-        assert (map_members is map) == (max_norm is not None)
+        assert (map_members is map) == is_sequential
 
 
 @pytest.mark.skipif(not torch.backends.mkldnn.is_available(), reason="needs oneDNN")

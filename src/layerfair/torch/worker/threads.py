@@ -16,10 +16,14 @@ import torch
 from layerfair.client import Model
 from layerfair.protocol.stand_in_tasks import MAX_CONCURRENT_MEMBER_BYTES
 from layerfair.tensors.stand_in import MapFunction
+from layerfair.torch.program import decode_program
 from layerfair.torch.worker.forward import measure_member_bytes
 
 T = TypeVar("T")
 R = TypeVar("R")
+
+# A member's memory divided by the program's operations. Shorter operations contend for the GIL.
+_MIN_OPERATION_BYTES = 128 << 10
 
 
 def _map_lazily(
@@ -41,13 +45,19 @@ def open_thread_map(thread_count: int) -> Iterator[MapFunction]:
         yield partial(_map_lazily, executor, thread_count)
 
 
+def _choose_max_member_count(model: Model) -> int:
+    member_bytes = measure_member_bytes(model)
+    operation_count = len(decode_program(model.program or "").operations)
+    if not member_bytes or member_bytes < operation_count * _MIN_OPERATION_BYTES:
+        return 1
+    return MAX_CONCURRENT_MEMBER_BYTES // member_bytes
+
+
 @contextmanager
 def open_program_map(model: Model) -> Iterator[MapFunction]:
     """Divide PyTorch's threads among as many members as fit in `MAX_CONCURRENT_MEMBER_BYTES`."""
     total_count = torch.get_num_threads()
-    member_bytes = measure_member_bytes(model) if total_count > 1 else None
-    max_member_count = MAX_CONCURRENT_MEMBER_BYTES // member_bytes if member_bytes else 1
-    if max_member_count < 2:
+    if total_count == 1 or (max_member_count := _choose_max_member_count(model)) < 2:
         yield map
         return
     threads_per_member = math.ceil(total_count / max_member_count)
