@@ -2,6 +2,7 @@ import gc
 import os
 
 import pytest
+from support.long_tests import LongTestsFirst
 from support.tiers import TIERS, TierFilter
 
 from layerfair.cluster import ports
@@ -16,6 +17,8 @@ def pytest_configure(config):
     assign_worker_ports()
     if (tier := config.getoption("tier")) != "all":
         config.pluginmanager.register(TierFilter(tier))
+    if (worker_count := getattr(config, "workerinput", {}).get("workercount", 1)) > 1:
+        config.pluginmanager.register(LongTestsFirst(worker_count))
 
 
 def assign_worker_ports():
