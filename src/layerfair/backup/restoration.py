@@ -37,6 +37,8 @@ from layerfair.storage.writer import write_object
 logger = logging.getLogger(__name__)
 
 RESTORE_DIRECTORY_NAME = "restore"
+SNAPSHOT_DIGEST_KEY = f"{keys.LOADED_OBJECTS}/batch-0"
+"""Exists once `load_metadata` has begun. Until 0.5, it was also the key of the first batch."""
 _CONCURRENCY = 4
 _BATCH_KEY_COUNT = 2000
 _BATCH_BYTES = 1 << 20
@@ -138,9 +140,9 @@ async def load_object(
     await commit_while_unpublished(metadata, {keys.LOADED_OBJECTS + reference.object_id: b""})
 
 
-def get_batch_key(batch_index: int) -> str:
-    """Return the key that exists once that batch of `load_metadata` is written."""
-    return f"{keys.LOADED_OBJECTS}/batch-{batch_index}"
+def _get_batch_key(batch_index: int) -> str:
+    """Each format has its own batches, so a load starts again after an upgrade."""
+    return f"{keys.LOADED_OBJECTS}/format-{FORMAT_VERSION}/batch-{batch_index}"
 
 
 def create_other_snapshot_error() -> RequestError:
@@ -179,25 +181,29 @@ def _iterate_batches(values: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:
     yield batch
 
 
+async def _commit_once(metadata: MetadataStore, marker_key: str, puts: dict[str, bytes]) -> None:
+    """Do nothing if `marker_key` exists, or a version is published."""
+    revisions = {keys.PUBLISHED: 0, marker_key: 0}
+    while not await metadata.commit(Transaction(revisions, puts)):
+        if any(map((await metadata.read(*revisions)).get, revisions)):
+            break  # Otherwise the intent of a large value was aborted.
+
+
 async def load_metadata(manifest: Manifest, metadata: MetadataStore) -> dict[str, bytes]:
     """Write most entries, and return the rest for `plan_opening`.
 
     Each batch is written at most once, so that a repeated load resumes.
-    Its key holds the digest of all entries, so that two snapshots are never mixed.
+    The digest of all entries is stored first, so that two snapshots are never mixed.
     """
     entries = sorted((key, value) for key, value, _ in manifest.entries)
-    # Earlier formats had other batches.
-    digest = hashlib.sha256(json.dumps([FORMAT_VERSION, entries]).encode()).hexdigest().encode()
+    digest = hashlib.sha256(json.dumps(entries).encode()).hexdigest().encode()
+    await _commit_once(metadata, SNAPSHOT_DIGEST_KEY, {SNAPSHOT_DIGEST_KEY: digest})
+    entry = (await metadata.read(SNAPSHOT_DIGEST_KEY)).get(SNAPSHOT_DIGEST_KEY)
+    if entry and entry.value not in (digest, b""):  # 0.3 wrote an empty value.
+        raise create_other_snapshot_error()
     values = await asyncio.to_thread(_list_loaded_values, manifest)
     for index, batch in enumerate(_iterate_batches(values)):
-        batch_key = get_batch_key(index)
-        revisions = {keys.PUBLISHED: 0, batch_key: 0}
-        while not await metadata.commit(Transaction(revisions, batch | {batch_key: digest})):
-            snapshot = await metadata.read(*revisions)
-            if (entry := snapshot.get(batch_key)) and entry.value not in (digest, b""):
-                raise create_other_snapshot_error()  # 0.3 wrote an empty value.
-            if any(map(snapshot.get, revisions)):
-                break  # Otherwise the intent of a large value was aborted.
+        await _commit_once(metadata, key := _get_batch_key(index), batch | {key: b""})
     return {key: value.encode() for key, value, _ in manifest.entries if _is_final_entry(key)}
 
 

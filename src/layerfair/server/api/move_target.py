@@ -95,7 +95,7 @@ async def put_archive(request: web.Request) -> web.Response:
     """Start indexing the archive before the seal, since uploads would wait minutes for that."""
     node, _ = _authenticate_request(request)
     archive = decode_stored_json(Archive, await request.content.read(), "the archive")
-    revisions = {keys.PUBLISHED: 0, restoration.get_batch_key(0): 0}
+    revisions = {keys.PUBLISHED: 0, restoration.SNAPSHOT_DIGEST_KEY: 0}
     await node.metadata.commit(Transaction(revisions, {keys.ARCHIVE: encode_json(archive)}))
     if any(map((await node.metadata.read(*revisions)).get, revisions)):
         raise restoration.create_other_snapshot_error()  # Only a sealed snapshot is loaded.
