@@ -9,7 +9,6 @@ import pytest
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
-from support.known_issues import check_promise, mark_known_issue
 from support.models import ModelApi, add_model
 from support.moves import finish_move, prepare_move
 from support.raw_api import RawApi, assert_no_unexpected_errors, encode_delta
@@ -97,7 +96,7 @@ def test_erasure_leaves_no_update_and_no_name_in_any_model(tmp_path):
         leaver.put_evaluation(leaver.fetch_model())
         leaver.wait_for_report(leaver.complete_round("contribution").version)
         driver.decide_candidate()
-        run_command(admin_kit, "cluster", "pause")
+        assert admin.request("PATCH", "/v1/admin/settings", b'{"min_updates": 3}').status == 200
         assert leaver.put_update("pending", leaver.fetch_model()).status == 200
 
         def read_reports():
@@ -123,7 +122,7 @@ def test_erasure_leaves_no_update_and_no_name_in_any_model(tmp_path):
             assert "is not finished" in error
         wait_until(lambda: get_erasure(admin_kit)["pending_reasons"])
         assert "must publish a round" in run_command(admin_kit, "member", "erasures")
-        run_command(admin_kit, "cluster", "resume")
+        assert admin.request("PATCH", "/v1/admin/settings", b'{"min_updates": 1}').status == 200
         driver.members.remove(leaver)
         driver.complete_round()
         wait_until(lambda: not list_update_files(), timeout=180)
@@ -286,16 +285,47 @@ def test_paused_model_does_not_delay_the_erasure_of_an_absentee(cluster, tmp_pat
     assert list_naming_parts(cluster.admin_kit, tmp_path / "resumed") == []
 
 
-@mark_known_issue("only a round can drop a member from a model's checkpoint")
-def test_paused_model_does_not_delay_the_erasure_of_a_participant(cluster):
-    leaver = RawApi(add_member(cluster))
-    leaver.wait_for_report(leaver.complete_round().version)
-    run_command(cluster.admin_kit, "cluster", "pause")
-    run_command(cluster.admin_kit, "member", "erase", NAME, "--yes")
+@pytest.mark.parametrize(("model_name", "is_committed"), [("default", True), ("named", False)])
+def test_paused_model_does_not_delay_the_erasure_of_a_participant(
+    cluster, tmp_path, model_name, is_committed
+):
+    admin_kit, kits = cluster.admin_kit, [cluster.member_kits["member-001"], add_member(cluster)]
+    add_model(cluster, "named")
+    stayer, leaver = (ModelApi(kit, model_name) for kit in kits)
+    path = f"/v1/models/{model_name}"
+    for index, member in enumerate([stayer, leaver, stayer, leaver]):
+        model = member.complete_round(f"update-{index}")
+        member.wait_for_report(model.version)
+        (leaver if member is stayer else stayer).put_evaluation(model, accuracy=0.25)
+    if not is_committed:
+        leaver.put_update("last", model)
+        model = leaver.fetch_model(model.version)
+    for name in ("default", "named"):
+        run_command(admin_kit, "cluster", "pause", "--model", name)
+    for member, update_id in [(leaver, "superseded"), (leaver, "pending"), (stayer, "kept")]:
+        assert member.put_update(update_id, model).status == 200
+    object_ids = list_update_ids(RawApi(admin_kit))
 
-    def find_assessed_erasure():
-        erasure = get_erasure(cluster.admin_kit)
-        return (erasure["pending_reasons"] or erasure["finished_at"]) and erasure
+    def read_reports():
+        paths = [f"{path}/reports/{number}?revision={r}" for number in (1, 2, 3, 4) for r in (1, 2)]
+        return [fetch_json(admin_kit, report_path) for report_path in paths]
 
-    reasons = wait_until(find_assessed_erasure)["pending_reasons"]
-    check_promise(not reasons, f"the erasure waits: {reasons}")
+    reports = read_reports()
+    run_command(admin_kit, "member", "erase", NAME, "--yes")
+    wait_until(lambda: get_erasure(admin_kit)["finished_at"], 60)
+    assert list_naming_parts(admin_kit, tmp_path / "after") == []
+    files = [file.name for file in (tmp_path / "after/objects").iterdir()]
+    assert [name for name in files if any(key in name for key in object_ids)] == []
+    wait_until(lambda: MARKER not in json.dumps(read_reports()).encode())
+    pseudonym = get_erasure(admin_kit)["pseudonym"]
+    for before, after in zip(reports, read_reports(), strict=True):
+        assert after["members"][pseudonym] == before["members"][NAME]
+        assert after["headline"] == before["headline"]
+
+    run_command(admin_kit, "cluster", "resume", "--model", model_name)
+    stayer.put_evaluation(model, accuracy=0.25)
+    stayer.put_evaluation(model := stayer.fetch_model(model.version))
+    report = stayer.wait_for_report(model.version)
+    assert [update["update_id"] for update in report["updates"]] == ["kept"]
+    assert pseudonym not in report["members"]
+    assert list_naming_parts(admin_kit, tmp_path / "resumed") == []

@@ -15,7 +15,14 @@ from layerfair.archive.release_lookup import ArchivedRelease
 from layerfair.metadata import Entry, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.pseudonyms import replace_member_ids, replace_quoted_ids
-from layerfair.rounds.records import RoundRecord, StoredEvaluation, Update, list_evaluations
+from layerfair.rounds.records import (
+    Published,
+    RoundRecord,
+    StoredEvaluation,
+    Update,
+    get_record,
+    list_evaluations,
+)
 from layerfair.rounds.releases.records import CandidateResults, ReleaseResults
 from layerfair.rounds.tie_order import fix_candidate_order, fix_release_order, fix_round_order
 
@@ -28,7 +35,7 @@ ROUND_RECORD_TYPES: dict[str, tuple[Any, str]] = {
     keys.UPDATES: (Update, ""),
     keys.EVALUATIONS: (StoredEvaluation, ""),
 }
-"""A running coordinator caches these, so an active model's are rewritten only in its archive."""
+"""New rounds take IDs from these, so a training model's are rewritten only in its archive."""
 OTHER_RECORD_TYPES: dict[str, tuple[Any, str]] = {
     keys.REVOCATIONS: (list[str], "member_ids"),
     keys.DECISION_STATE: (ReleaseState, ""),
@@ -149,15 +156,37 @@ def _add_evaluation_rewrites(
     return list(by_key.values())
 
 
-def plan_absentee_rewrite(snapshot: Snapshot, pseudonyms: Mapping[str, str]) -> list[Transaction]:
-    """Rewrite the rounds for the members that have no update or evaluation in `snapshot`."""
-    prefixes = ROUND_RECORD_TYPES.keys() - {keys.ROUNDS}
-    absentees = {
-        key: pseudonym
-        for key, pseudonym in pseudonyms.items()
-        if not any(any(iterate_naming_keys(snapshot, p, {key: pseudonym})) for p in prefixes)
-    }
-    return plan_rewrite(snapshot, keys.ROUNDS, absentees) if absentees else []
+def _get_round_number(snapshot: Snapshot, key: str) -> int:
+    if key.startswith(keys.UPDATES):
+        return get_record(snapshot, key, Update).round_number
+    if key == keys.REVOCATIONS:  # It keeps that version's evaluations out of the next round.
+        return get_record(snapshot, keys.PUBLISHED, Published).version
+    return int(key.split("/")[1])
+
+
+def plan_paused_rewrite(snapshot: Snapshot, pseudonyms: Mapping[str, str]) -> list[Transaction]:
+    """Return one transaction for each round's records, since training can resume after any.
+
+    The members must have no admission. A receipt follows from its update and its round together.
+    """
+    by_key: dict[str, Transaction] = {}
+    for prefix in (keys.REVOCATIONS, keys.REJECTIONS, keys.UPDATES, keys.EVALUATIONS):
+        for rewrite in plan_rewrite(snapshot, prefix, pseudonyms):
+            by_key |= dict.fromkeys(rewrite.expected_revisions, rewrite)
+    for entry, record in _iterate_round_rewrites(snapshot, pseudonyms):
+        by_key[entry.key] = Transaction(
+            {entry.key: entry.revision}, {entry.key: encode_json(record)}
+        )
+    by_number: dict[int, Transaction] = {}
+    for key, rewrite in by_key.items():
+        if (number := _get_round_number(snapshot, key)) not in by_number:
+            by_number[number] = Transaction()
+            # The archiver compares only this key, so it is written even if it stays the same.
+            if round_entry := snapshot.get(round_key := keys.build_key(keys.ROUNDS, number)):
+                revisions = {round_key: round_entry.revision}
+                by_number[number] = Transaction(revisions, {round_key: round_entry.value})
+        by_number[number] = by_number[number].merge(rewrite)
+    return [by_number[number] for number in sorted(by_number)]
 
 
 def plan_audit_rewrite(snapshot: Snapshot, pseudonyms: Mapping[str, str]) -> list[Transaction]:

@@ -6,12 +6,12 @@ pass that finds nothing to rewrite, and nothing to wait for.
 
 import asyncio
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import encode_json
 from layerfair._support.task_failures import NextWork
-from layerfair.aggregation.member_state import has_member
+from layerfair.aggregation.member_state import has_member, remove_members
 from layerfair.coordinator import erased_records as records
 from layerfair.coordinator.fenced_term import Term, read_checkpoint
 from layerfair.metadata import Range, Snapshot, Transaction
@@ -70,16 +70,21 @@ class Eraser:
         reasons: dict[str, list[str]] = {member_id: [] for member_id in erasures}
         watched_keys = [keys.ERASURES, keys.MODELS]
         for name in active_names:
-            await self._rewrite_paused_rounds(name, erasures)
+            if await self._rewrite_paused_model(name, erasures):
+                return None
             has_history, has_rounds = await self._find_active_members(name, erasures)
             for member_id in has_history:
                 reasons[member_id].append(
-                    f"model {name!r} must publish a round, to drop its update"
+                    f"model {name!r} must publish a round, to drop its update, or be paused"
                 )
             for member_id in has_rounds:
-                reasons[member_id].append(f"model {name!r} must archive the rounds that name it")
+                reasons[member_id].append(
+                    f"model {name!r} must archive the rounds that name it, or be paused"
+                )
             if has_history or has_rounds:
-                awaited_key = keys.PUBLISHED if has_history else keys.ARCHIVE
+                # After a pause, the last closed round is still published.
+                is_paused = get_settings(await self._read_model(name, *keys.SETTINGS_KEYS)).paused
+                awaited_key = keys.PUBLISHED if has_history or is_paused else keys.ARCHIVE
                 watched_keys += [scope_key(name, key) for key in (awaited_key, keys.SETTINGS)]
         ready = {key: erasure.pseudonym for key, erasure in erasures.items() if not reasons[key]}
         if ready:
@@ -110,17 +115,44 @@ class Eraser:
         await confirm_snapshot(self.term.network, snapshot)
         return select_model(snapshot, name)
 
-    async def _rewrite_paused_rounds(self, name: str, erasures: Mapping[str, Erasure]) -> None:
-        """Rewrite the rounds that only list a member as absent. A paused model archives none."""
-        state_keys = (keys.PUBLISHED, keys.OPEN_ROUND, *keys.SETTINGS_KEYS)
+    async def _rewrite_paused_model(self, name: str, erasures: Mapping[str, Erasure]) -> bool:
+        """Return whether the model named the members, if it is paused and so archives nothing."""
+        state_keys = (keys.PUBLISHED, keys.OPEN_ROUND, keys.REVOCATIONS, *keys.SETTINGS_KEYS)
         if not _is_at_rest(await self._read_model(name, *state_keys)):
-            return
+            return False
         ranges = map(keys.build_range, records.ROUND_RECORD_TYPES)
         if not _is_at_rest(snapshot := await self._read_model(name, *state_keys, *ranges)):
-            return
+            return False
+        guard = Transaction(get_revisions(snapshot, keys.PUBLISHED, keys.OPEN_ROUND))
+        # Once the revocations have the pseudonyms, no round would drop the members' updates.
+        if await self._drop_stored_updates(name, snapshot, erasures.keys(), guard):
+            return True
         pseudonyms = {member_id: erasure.pseudonym for member_id, erasure in erasures.items()}
-        rewrites = await asyncio.to_thread(records.plan_absentee_rewrite, snapshot, pseudonyms)
-        await self._commit_each(scope_transaction(name, rewrite) for rewrite in rewrites)
+        rewrites = await asyncio.to_thread(records.plan_paused_rewrite, snapshot, pseudonyms)
+        await self._commit_each(scope_transaction(name, guard.merge(item)) for item in rewrites)
+        return bool(rewrites)
+
+    async def _drop_stored_updates(
+        self, name: str, snapshot: Snapshot, member_ids: Set[str], guard: Transaction
+    ) -> bool:
+        """Remove what the next round would remove first. Return whether there was anything."""
+        admissions = snapshot.list(keys.ADMISSIONS)
+        if deletes := [e.key for e in admissions if keys.parse_last_part(e.key) in member_ids]:
+            await self.term.commit(scope_transaction(name, replace(guard, deletes=deletes)))
+            return True
+        published = get_record(snapshot, keys.PUBLISHED, Published)
+        old = await self._read_latest_checkpoint(name)  # `guard` fails if it is a later one.
+        history = {key: row for key, row in old.history.items() if key not in member_ids}
+        new = replace(old, state=remove_members(old.state, member_ids), history=history)
+        if new == old:
+            return False
+        reference = create_reference("checkpoint", len(content := encode_json(new)))
+        puts = {keys.PUBLISHED: encode_json(replace(published, checkpoint=reference))}
+        transaction = scope_transaction(name, replace(guard, puts=puts))
+        async with declare_intent(self.term.metadata, reference) as intent:
+            await write_object(self.term.network, reference, create_memory_source(content))
+            await intent.commit(self.term.metadata, self.term.fence_transaction(transaction))
+        return True
 
     async def _read_latest_checkpoint(self, name: str) -> Checkpoint:
         async def read_published() -> Published:
