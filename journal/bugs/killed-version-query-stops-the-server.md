@@ -8,6 +8,8 @@
   like a failure to create the process, was a `ConfigurationError`, which ends the server.
 - **Fix:** Both are now an `OSError`, which the supervisor logs and retries like any other failed start. The start-up
   check still refuses them.
+- **Second fix:** A review found that Go's runtime exits with status 2 and "fatal error: ..." when it lacks memory, as under `ulimit -v`,
+  and that a wrapper script exits with 137 for a killed child. Both still ended the server, and are now retried.
 - **Wrong guess:** The log shows "reported damaged files" just before, since etcd 3.5 calls its log unrepairable on a
   full disk. The supervisor does not count that report while the disk is full.
 - **Test:** `test_server_survives_a_killed_version_query` in `tests/supervisor/test_etcd_versions.py`, which failed

@@ -6,5 +6,5 @@
 - **Cause:** A server reported its database as verified before it saved its provenance. If it stopped in between, the
   database counted as an unchecked copy again. `retain_database` had lengthened that interval.
 - **Fix:** `Scrubber._accept_database` saves the provenance first.
-- **Test:** The same test. With a temporary delay of 5 s before `retain_database`, it shows the dispute before the fix
-  and passes after it.
+- **Test:** `tests/supervisor/test_provenance.py` reads the file at the moment of the report. With a temporary delay of 5 s before
+  `retain_database`, the first test also shows the dispute before the fix, and passes after it.

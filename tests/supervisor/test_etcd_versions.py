@@ -113,15 +113,22 @@ async def test_failure_to_start_keeps_the_disk_and_the_voter(start_metadata_clus
     assert (await read_membership(a)).members == members
 
 
-@pytest.mark.parametrize("signal_number", [9, 15])
+@pytest.mark.parametrize(
+    ("commands", "message"),
+    [
+        ("kill -9 $$", "terminated by signal 9"),
+        ("kill -15 $$", "terminated by signal 15"),
+        ("sh -c 'kill -9 $$'; exit $?", "instead of its version"),
+        ("echo fatal error: out of memory; exit 2", "out of memory"),
+    ],
+)
 async def test_server_survives_a_killed_version_query(
-    start_metadata_cluster, script_path, signal_number
+    start_metadata_cluster, script_path, commands, message
 ):
     *_, server = (await start_metadata_cluster(3, etcd_executable=str(script_path))).servers
-    write_script(script_path, f"kill -{signal_number} $$")
+    write_script(script_path, commands)
     (etcd,) = psutil.Process(server.pid).children()
     etcd.kill()
-    message = f"terminated by signal {signal_number}"
     await asyncio.to_thread(
         wait_until, lambda: not server.is_running() or message in server.log_path.read_text()
     )

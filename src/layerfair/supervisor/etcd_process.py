@@ -167,7 +167,7 @@ def _build_environment(config: ServerConfig) -> dict[str, str]:
 def _query_version(config: ServerConfig, command: list[str]) -> EtcdVersion:
     """Run `command` with `--version`, which makes etcd parse its flags and exit.
 
-    Raises OSError if it cannot start or is killed, which may not recur.
+    Raises OSError if it cannot start, lacks memory or is killed, which may not recur.
     """
     result = subprocess.run(
         [*command, "--version"],
@@ -188,9 +188,11 @@ def _query_version(config: ServerConfig, command: list[str]) -> EtcdVersion:
     if version := parse_version(output.partition("etcd Version: ")[2]):
         return version
     first_line = output.partition("\n")[0]
-    raise ConfigurationError(
-        f"etcd_executable {command[0]} printed {first_line!r} instead of its version"
-    )
+    message = f"etcd_executable {command[0]} printed {first_line!r} instead of its version"
+    # Go's runtime lacked memory or threads, or a wrapper script reports the signal of its child.
+    if first_line.startswith(("fatal error: ", "runtime")) or result.returncode > 128:
+        raise ChildProcessError(message)
+    raise ConfigurationError(message)
 
 
 def check_etcd(config: ServerConfig) -> EtcdVersion:
