@@ -20,6 +20,7 @@ from layerfair.metadata import (
     Range,
     Transaction,
 )
+from layerfair.metadata.etcd import MAX_MERGED_RANGES
 from layerfair.metadata.gateway import MAX_CONNECTIONS
 from layerfair.supervisor.stores import open_metadata_store
 
@@ -272,3 +273,14 @@ async def test_waiting_on_many_prefixes_in_turn_leaves_connections_for_requests(
         assert await store.wait_for_change(f"t/{index}/", revision, 0.001) is False
     await store.commit(Transaction(puts={"t/0/key": b"2"}))
     assert await store.wait_for_change("t/0/", revision, 30)
+
+
+@pytest.mark.parametrize("added_count", [0, 2, MAX_MERGED_RANGES + 1])
+async def test_range_with_a_known_count_has_the_added_keys(store, other_store, added_count):
+    revision = await store.commit(Transaction(puts={"t/a": b"1", "t/b": b"1"}))
+    puts = {f"t/{index:03}": b"2" for index in range(added_count)}
+    added_revision = await store.commit(Transaction(puts={**puts, "t-other": b"3"}))
+    added = Range("t/", True, after_revision=revision, known_count=2)
+    snapshot = await other_store.read(added, "t-other")
+    assert snapshot.list("t/") == [Entry(key, b"2", added_revision) for key in puts]
+    assert snapshot.get("t-other").value == b"3"

@@ -1,6 +1,7 @@
 """The work of a report request must not grow with the number of requests or of revisions."""
 
 import asyncio
+import json
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -50,46 +51,66 @@ async def context(tmp_path):
     await store.close()
 
 
+async def request_report(cache, context, member_id=None):
+    cached = await cache.get_report(context, NUMBER, None)
+    return json.loads(await cached.build_body("json", member_id))
+
+
+def convert_to_json(report):
+    return json.loads(encode_json(report))
+
+
 async def test_queued_requests_share_a_build_while_evaluations_arrive(context, monkeypatch):
     cache, requests = ReportCache(), []
     builds = record_calls(monkeypatch, report_cache, "build_report")
-    counts, count_evaluations = asyncio.Queue(), context.lookup.count_evaluations
-
-    async def count_and_report(number):
-        counts.put_nowait(count := await count_evaluations(number))
-        return count
-
-    context.lookup.count_evaluations = count_and_report
     async with cache.pace_build():
         for index in range(COMMITTED_COUNT, MEMBER_COUNT):
             await put_evaluations(context.metadata, [ROUND.evaluations[index]])
-            requests.append(asyncio.create_task(cache.get_report(context, NUMBER, None)))
-            assert await counts.get() == index + 1
-    expected = reports.build_report(ROUND, {})
-    assert all(cached.report == expected for cached in await asyncio.gather(*requests))
+            cached = await cache.get_report(context, NUMBER, None)
+            assert len(cached.committed.evaluations) == index + 1
+            requests.append(asyncio.create_task(cached.build_body("json", None)))
+    (body,) = set(await asyncio.gather(*requests))
+    assert json.loads(body) == convert_to_json(reports.build_report(ROUND, {}))
     assert len(builds) == 1
+
+
+async def test_concurrent_requests_share_one_metadata_read(context, monkeypatch):
+    await (cache := ReportCache()).get_report(context, NUMBER, None)
+    await put_evaluations(context.metadata, ROUND.evaluations[COMMITTED_COUNT:])
+    reads = record_calls(monkeypatch, context.metadata, "read")
+    results = await asyncio.gather(*(cache.get_report(context, NUMBER, None) for _ in range(9)))
+    assert all(cached.committed == ROUND for cached in results)
+    assert len(reads) == 1
 
 
 async def test_next_revision_decodes_and_describes_only_the_new_member(context, monkeypatch):
     cache = ReportCache()
     descriptions = record_calls(monkeypatch, reports, "describe_member")
     decodings = record_calls(monkeypatch, records, "decode_json")
-    await cache.get_report(context, NUMBER, None)
+    await request_report(cache, context)
     await put_evaluations(context.metadata, [late := ROUND.evaluations[COMMITTED_COUNT]])
     del descriptions[:], decodings[:]
-    report = (await cache.get_report(context, NUMBER, None)).report
+    body = await request_report(cache, context)
     assert [evaluation for evaluation, _ in descriptions] == [late]
     assert [kind for kind, _ in decodings if kind is not int] == [records.StoredEvaluation]
-    assert report == reports.build_report(ROUND, {}, 2)
+    assert body == convert_to_json(reports.build_report(ROUND, {}, 2))
 
 
-async def test_anonymous_readers_share_the_rounded_scores(context, monkeypatch):
-    cached = await ReportCache().get_report(context, NUMBER, None)
+async def test_next_anonymous_revision_merges_and_rounds_only_new_scores(context, monkeypatch):
+    commitment = replace(ROUND.record.commitment, has_merged_scores=True)
+    committed = replace(ROUND, record=replace(ROUND.record, commitment=commitment))
+    puts = {keys.build_key(keys.ROUNDS, NUMBER): encode_json(committed.record)}
+    await context.metadata.commit(Transaction(puts=puts))
+    await request_report(cache := ReportCache(), context, "m0")
+    await put_evaluations(context.metadata, [ROUND.evaluations[COMMITTED_COUNT]])
     member_ids = [evaluation.member_id for evaluation in ROUND.evaluations]
-    views = [visibility.anonymize_report(cached.report, member_id) for member_id in member_ids]
+    report = reports.build_report(committed, {}, 2)
+    views = [visibility.anonymize_report(report, member_id) for member_id in member_ids]
     roundings = record_calls(monkeypatch, visibility, "round_fraction")
-    assert [cached.get_body("json", key) for key in member_ids] == [*map(encode_json, views)]
-    assert len(roundings) <= 3 * COMMITTED_COUNT
+    tables = record_calls(monkeypatch, reports, "build_score_table")
+    bodies = [await request_report(cache, context, member_id) for member_id in member_ids]
+    assert bodies == [*map(convert_to_json, views)]
+    assert not tables and len(roundings) <= 2 * (COMMITTED_COUNT + 2)
 
 
 async def test_rewritten_and_deleted_values_are_read_again(context):

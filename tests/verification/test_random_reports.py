@@ -16,6 +16,7 @@ from support.committed_rounds import (
 from layerfair import Evaluation
 from layerfair._support.serialization import encode_json
 from layerfair.protocol.evaluation import validate_evaluation
+from layerfair.rounds.anonymous_reports import AnonymousReports
 from layerfair.rounds.evaluations import reduce_evaluation
 from layerfair.rounds.last_known import apply_evaluations, select_needed_scores
 from layerfair.rounds.member_cache import MemberCache
@@ -28,7 +29,7 @@ from layerfair.rounds.releases.records import (
     ReleaseResults,
 )
 from layerfair.rounds.releases.reports import CandidateReporter, Reader, ReleaseReporter
-from layerfair.rounds.reports import build_report
+from layerfair.rounds.reports import build_report, extend_revision, select_revision
 from layerfair.rounds.visibility import anonymize_report
 from layerfair.verification.check_scores import list_wrong_scores
 from layerfair.verification.check_visibility import list_wrongly_rounded_fields
@@ -67,6 +68,22 @@ def iterate_round_reports(version, member_ids, evaluations, last_known, primary_
             build_report(CommittedRound(record, evaluations), {}, revision, SHARED_CACHE) == report
         )
         yield report, anonymize_report(report, "m0")
+    assert_incremental_reports_match(record, member_ids, evaluations, last_known)
+
+
+def assert_incremental_reports_match(record, member_ids, evaluations, last_known):
+    """Add the evaluations one at a time to a commit without any, which omits a revoked member."""
+    known = {key: last_known.get(key) for key in member_ids}
+    revoked = {key: scores for key in member_ids[-1:] if (scores := known.pop(key))}
+    commitment = Commitment(3, 0, known, has_merged_scores=True, revoked_scores=revoked)
+    record = replace(record, commitment=commitment)
+    selected = select_revision(CommittedRound(record, ()), None, MemberCache())
+    for count in range(1, len(evaluations) + 1):
+        committed = CommittedRound(record, evaluations[:count])
+        anonymous = AnonymousReports(selected := extend_revision(selected, committed), {})
+        report = build_report(committed, {})
+        for member_id in ("m0", member_ids[-1], evaluations[count - 1].member_id):
+            assert anonymous.build_report(member_id) == anonymize_report(report, member_id)
 
 
 def iterate_release_reports(version, member_ids, evaluations, last_known, primary_metric):

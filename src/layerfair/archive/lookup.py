@@ -84,7 +84,7 @@ class RoundLookup:
     _round_numbers: dict[int, int] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
-        self._recent_rounds = RecentRounds(self.metadata)
+        self.recent_rounds = RecentRounds(self.metadata)
 
     async def find_outcome(
         self, member_id: str, update_id: str, snapshot: Snapshot | None = None
@@ -137,7 +137,7 @@ class RoundLookup:
 
     async def get_round(self, number: int) -> CommittedRound:
         """Return the record and evaluations of the committed round `number`."""
-        if committed := await self._recent_rounds.read_round(number):
+        if committed := await self.recent_rounds.read_round(number):
             return committed
         return await self._decode_round(await self._read_rounds([number]), number)
 

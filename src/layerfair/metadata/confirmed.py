@@ -12,6 +12,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Protocol
 
+from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.quorum import get_majority_count
 from layerfair.errors import UnavailableError
 from layerfair.metadata.condition import MetadataCondition
@@ -19,7 +20,14 @@ from layerfair.metadata.etcd import MAX_MERGED_RANGES, AppliedStateReader, EtcdS
 from layerfair.metadata.gateway import EtcdGateway, FutureRevisionError
 from layerfair.metadata.grouping import can_be_grouped
 from layerfair.metadata.hedging import HedgedRequests, discard_task
-from layerfair.metadata.store import Entry, Range, Snapshot, Transaction, normalize_ranges
+from layerfair.metadata.store import (
+    Entry,
+    Range,
+    RangeResult,
+    Snapshot,
+    Transaction,
+    normalize_ranges,
+)
 
 MIN_HEDGE_DELAY_SECONDS = 0.05
 _SLOW_REQUEST_SECONDS = 0.5
@@ -78,6 +86,8 @@ class ConfirmedStore(EtcdStore):
 
     async def read(self, *ranges: Range | str) -> Snapshot:
         requested = normalize_ranges(ranges)
+        if any(item.known_count is not None for item in requested):
+            return await self._read_with_known_counts(requested)
         with self._count_if_slow():
             forwarder = self._get_usable_forwarder()
             if forwarder and is_small_read(requested, MAX_MERGED_RANGES):
@@ -131,6 +141,42 @@ class ConfirmedStore(EtcdStore):
         await asyncio.gather(
             super().close(), self._recorder.close(), *(store.close() for store in self._peer_stores)
         )
+
+    async def _read_with_known_counts(self, ranges: list[Range]) -> Snapshot:
+        """etcd loads every value of a range to find the new ones, but counts keys in its index."""
+        count_ranges = {
+            item: Range(item.key, item.is_prefix, count_only=True)
+            for item in ranges
+            if item.known_count is not None
+        }
+        snapshot = await self.read(*(count_ranges.get(item, item) for item in ranges))
+        results = {item: snapshot.results[count_ranges.get(item, item)] for item in ranges}
+        for item in count_ranges:
+            added_count = snapshot.count(item.key) - (item.known_count or 0)
+            with self._count_if_slow():
+                results[item] = await self._read_added_entries(item, added_count, snapshot.revision)
+        return Snapshot(snapshot.revision, results)
+
+    async def _read_added_entries(
+        self, key_range: Range, added_count: int, revision: int
+    ) -> RangeResult:
+        """`added_count` is confirmed at `revision`, so the peers need to confirm no absent key."""
+        if not added_count:
+            return []
+        start_time = time.monotonic()
+        local = await self.read_committed_revision(revision, [key_range])
+        entries = local.results[key_range]
+        if isinstance(entries, list) and len(entries) == added_count <= MAX_MERGED_RANGES:
+            keys_only = key_range.keys_only
+            local = Snapshot(revision, {Range(e.key, keys_only=keys_only): [e] for e in entries})
+        ranges = list(local.results)
+        await self._confirm_snapshot(
+            ranges,
+            asyncio.sleep(0, local),
+            start_time,
+            is_merged=is_small_read(ranges, MAX_MERGED_RANGES),
+        )
+        return entries
 
     def _get_usable_forwarder(self) -> Forwarder | None:
         """A server whose own member may not be used answers no request."""
@@ -244,8 +290,12 @@ class ConfirmedStore(EtcdStore):
             if remote.results == local.results or remote.revision == local.revision:
                 return remote.results == local.results
             ranges = list(local.results)
-            at_local_revision = await peer.read_committed_revision(local.revision, ranges)
-            at_remote_revision = await self.read_committed_revision(remote.revision, ranges)
+            at_local_revision, at_remote_revision = await gather_or_cancel(
+                [
+                    peer.read_committed_revision(local.revision, ranges),
+                    self.read_committed_revision(remote.revision, ranges),
+                ]
+            )
         except FutureRevisionError:
             return False
         return (

@@ -37,6 +37,8 @@ class Range:
     """Return no entries; only `Snapshot.count(key)` is available."""
     after_revision: int = 0
     """Return only the entries that were written after this revision."""
+    known_count: int | None = None
+    """The number of keys at `after_revision`. With it, a backend may return only the added keys."""
 
     def encode_bounds(self) -> tuple[bytes, bytes]:
         """Return the half-open interval of UTF-8 keys. No UTF-8 string contains the byte 0xff."""

@@ -1,7 +1,7 @@
 """Build a round's report from its record and the evaluations of its version (P5), with no I/O."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import cast
 
@@ -22,10 +22,11 @@ from layerfair.protocol.report import (
     ReportedEvaluation,
     ReportedRelease,
     ReportedUpdate,
+    Statistics,
     Summary,
     flatten_statistics,
 )
-from layerfair.rounds.last_known import complete_evaluation, has_confusion_matrix
+from layerfair.rounds.last_known import LastKnown, complete_evaluation, has_confusion_matrix
 from layerfair.rounds.member_cache import MemberCache
 from layerfair.rounds.records import (
     Commitment,
@@ -38,6 +39,7 @@ from layerfair.rounds.records import (
 )
 from layerfair.rounds.score_table import (
     ScoreTable,
+    build_member_changes,
     build_score_table,
     compute_score_interval,
 )
@@ -45,7 +47,7 @@ from layerfair.rounds.visibility import choose_published_metric, publish_scores
 
 
 @dataclass(frozen=True)
-class _Revision:
+class Revision:
     """The inputs of one revision of a report."""
 
     number: int
@@ -55,16 +57,28 @@ class _Revision:
     evaluations: dict[str, StoredEvaluation]
     table: ScoreTable
     members: MemberCache
+    updated_published_table: ScoreTable | None = None
+    """The `published_table`, if it was derived from that of an earlier revision."""
 
     @cached_property
     def published_table(self) -> ScoreTable:
+        if self.updated_published_table:
+            return self.updated_published_table
         metric = choose_published_metric(self.table, self.record.primary_metric)
         return publish_scores(self.table, metric, self.members)
 
+    @cached_property
+    def last_known(self) -> LastKnown:
+        """The entries that the report shows."""
+        last_known = self.commitment.select_last_known(self.evaluations)
+        if self.commitment.has_merged_scores:
+            return last_known
+        return {k: v for k, v in last_known.items() if k not in self.table.evaluations}
 
-def _select_revision(
+
+def select_revision(
     committed: CommittedRound, number: int | None, members: MemberCache
-) -> _Revision:
+) -> Revision:
     record = committed.record
     publication, commitment = record.publication, record.commitment
     if publication is None or commitment is None:
@@ -86,24 +100,58 @@ def _select_revision(
         members=members,
         ordered_member_ids=commitment.ordered_member_ids,
     )
-    return _Revision(number, record, publication, commitment, by_member, table, members)
+    return Revision(number, record, publication, commitment, by_member, table, members)
+
+
+def extend_revision(previous: Revision, committed: CommittedRound) -> Revision:
+    """Return the latest revision, in unordered tables that suffice for the anonymous statistics.
+
+    If `committed` only adds evaluations to `previous`, the other members' rows are reused.
+    """
+    record, count = committed.record, len(previous.evaluations)
+    if (
+        record is not previous.record
+        or committed.evaluations[:count] != tuple(previous.evaluations.values())
+        or not (record.primary_metric and previous.commitment.has_merged_scores)
+        or not previous.table.evaluations
+    ):
+        return select_revision(committed, None, previous.members)
+    added = committed.evaluations[count:]
+    evaluations = previous.evaluations | {entry.member_id: entry for entry in added}
+    changes = build_member_changes(added, previous.commitment.select_last_known(evaluations))
+    table = previous.table.update_members(changes).select_headline(record.primary_metric)
+    metric = choose_published_metric(table, record.primary_metric)
+    published = None
+    if metric == previous.published_table.metric:
+        published_changes = publish_scores(changes, metric, previous.members)
+        published = previous.published_table.update_members(published_changes)
+    return replace(
+        previous,
+        number=previous.number + len(added),
+        evaluations=evaluations,
+        table=table,
+        updated_published_table=published,
+    )
 
 
 def build_round_table(committed: CommittedRound) -> ScoreTable:
     """Return the members' scores in the latest revision of the report."""
-    return _select_revision(committed, None, MemberCache()).table
+    return select_revision(committed, None, MemberCache()).table
 
 
 def summarize_round(committed: CommittedRound) -> Summary:
     """Summarize the latest revision of the report."""
-    return _build_summary(_select_revision(committed, None, MemberCache()))
+    revision = select_revision(committed, None, MemberCache())
+    return build_summary(revision, revision.table.compute_statistics())
 
 
-def _build_summary(revision: _Revision) -> Summary:
+def build_summary(revision: Revision, statistics: Statistics | None) -> Summary:
+    """Without the exact `statistics`, the anonymous ones replace them."""
     record, publication, commitment = revision.record, revision.publication, revision.commitment
     evaluations = revision.evaluations.values()
     member_count = len(revision.evaluations.keys() | revision.commitment.last_known.keys())
-    statistics, revoked_count = revision.table.compute_statistics(), commitment.revoked_member_count
+    anonymous_statistics = revision.published_table.compute_statistics()
+    statistics, revoked_count = statistics or anonymous_statistics, commitment.revoked_member_count
     if revoked_count:  # A member that is enrolled again may have evaluated since the commit.
         revoked_count -= len(revision.evaluations.keys() & revision.commitment.revoked_member_ids)
     return {
@@ -124,7 +172,7 @@ def _build_summary(revision: _Revision) -> Summary:
         "primary_metric": record.primary_metric,
         **statistics,
         **flatten_statistics(statistics),
-        "anonymous_statistics": revision.published_table.compute_statistics(),
+        "anonymous_statistics": anonymous_statistics,
         "strategy": record.strategy,
         "policy_settings": record.policy_settings,
         "policy_version": publication.policy_version,
@@ -160,44 +208,55 @@ def build_report(
     `tensor_names` is by layer name, in the order of the schema's layers. With the `cache` of
     another revision, only the members that differ are described again.
     """
-    cache = cache or MemberCache()
-    selected = _select_revision(committed, revision, cache)
-    record, publication, summary = selected.record, selected.publication, _build_summary(selected)
-    table, last_known = selected.table, selected.commitment.select_last_known(selected.evaluations)
+    selected = select_revision(committed, revision, cache or MemberCache())
+    summary = build_summary(selected, selected.table.compute_statistics())
+    member_ids = sorted(selected.evaluations.keys() | selected.last_known.keys())
+    report = describe_revision(selected, summary, tensor_names, member_ids)
+    report["behind_member_ids"] = selected.table.list_behind_members(
+        selected.table, selected.members
+    )
+    return report
+
+
+def describe_revision(
+    selected: Revision,
+    summary: Summary,
+    tensor_names: Mapping[str, Sequence[str]],
+    member_ids: Sequence[str],
+) -> Report:
+    """Return the report, with the results of only `member_ids`, and without `behind_member_ids`."""
+    record, publication, commitment = selected.record, selected.publication, selected.commitment
+    table, last_known, cache = selected.table, selected.last_known, selected.members
     rejections, names_by_index = publication.rejections, list(tensor_names.values())
-    if not selected.commitment.has_merged_scores:
-        last_known = {k: v for k, v in last_known.items() if k not in selected.table.evaluations}
     members = {
         key: cache.get_result(
             key, describe_member, selected.evaluations.get(key), last_known.get(key)
         )
-        for key in sorted(selected.evaluations.keys() | last_known.keys())
+        for key in member_ids
     }
-    for member_id, version in selected.commitment.last_evaluated_versions.items():
-        if member_id not in selected.evaluations:
+    for member_id in members.keys() - selected.evaluations.keys():
+        if (version := commitment.last_evaluated_versions.get(member_id)) is not None:
             members[member_id] = {**members[member_id], "last_evaluated_version": version}
-    for member_id, code in selected.commitment.refusal_codes.items():
-        if member_id not in selected.evaluations:
+        if (code := commitment.refusal_codes.get(member_id)) is not None:
             members[member_id] = {**members[member_id], "refusal_code": code}
+    updates = cache.get_result(None, _describe_updates, publication.updates)
     return {
         **summary,
         "visibility": "named",
         "members": members,
         "other_accuracies": [],
         "other_scores": [],
-        "behind_member_ids": table.list_behind_members(table, cache),
-        "anonymous_behind_member_ids": table.list_behind_members(selected.published_table, cache),
+        "behind_member_ids": [],
+        "anonymous_behind_member_ids": table.list_behind_members(
+            selected.published_table, cache, member_ids
+        ),
         "outlier_member_ids": list(publication.outlier_member_ids),
         "layers": [_describe_layer(layer, tensor_names) for layer in publication.layers],
-        "updates": [
-            _describe_update(update)
-            for update in publication.updates
-            if update.member_id not in rejections
-        ],
+        "updates": [update for update in updates if update["member_id"] not in rejections],
         "rejected_updates": [
-            {**_describe_update(update), "reason": rejections[update.member_id]}
-            for update in publication.updates
-            if update.member_id in rejections
+            {**update, "reason": rejections[update["member_id"]]}
+            for update in updates
+            if update["member_id"] in rejections
         ],
         "evaluations": cache.get_result(None, _describe_evaluations, record.evaluations),
         "restore_version": record.restore_version,
@@ -265,6 +324,10 @@ def _describe_update(update: UpdateInput) -> ReportedUpdate:
         "loss": update.loss,
         "sample_count": update.sample_count,
     }
+
+
+def _describe_updates(updates: Sequence[UpdateInput]) -> list[ReportedUpdate]:
+    return list(map(_describe_update, updates))
 
 
 def _describe_layer(layer: LayerReport, tensor_names: Mapping[str, Sequence[str]]) -> Layer:

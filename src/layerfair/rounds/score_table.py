@@ -6,7 +6,8 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cache, lru_cache, partial
-from operator import attrgetter
+from itertools import repeat
+from operator import attrgetter, is_not
 from typing import TypeVar
 
 from layerfair.aggregation import summarize_accuracies
@@ -37,6 +38,7 @@ LARGEST_MEMBER_COUNT = 5
 MAX_SUMMARIZED_METRIC_COUNT = 32
 # Unless it is the only one, a single member cannot select the headline's metric.
 _METRIC_QUORUM = 2
+_SCORE_STATES = _OMITTED, _SENT, _ONE_CLASS = 0, 1, 2
 
 MemberScores = StoredEvaluation | LastKnownScores
 _Row = TypeVar("_Row", bound=MemberScores)
@@ -57,8 +59,27 @@ _create_field_getter: Callable[[str], Getter] = cache(attrgetter)
 
 
 @lru_cache
+def _create_named_getter(name: str) -> Getter:
+    return partial(_get_named_score, name)
+
+
+@lru_cache
 def _create_score_getter(metric: str) -> Getter:
     return _create_field_getter(metric) if metric == "accuracy" else partial(get_score, metric)
+
+
+@lru_cache
+def _create_classifier(metric: str, includes_absent: bool) -> Getter:
+    """Return a getter of one of `_SCORE_STATES`, or of None for a member that does not count."""
+
+    def classify_member(scores: MemberScores) -> float | None:
+        if scores.accuracy is None and not (includes_absent and scores.loss is not None):
+            return None
+        if get_score(metric, scores) is not None:
+            return _SENT
+        return _ONE_CLASS if scores.balanced_sample_count == 0 else _OMITTED
+
+    return classify_member
 
 
 def compute_score_interval(metric: str, scores: MemberScores) -> tuple[float, float] | None:
@@ -133,6 +154,33 @@ class ScoreTable:
             self._columns[key] = list(map(get_value, entries.values()))
         return self._columns[key]
 
+    def update_members(self, changes: "ScoreTable") -> "ScoreTable":
+        """Return an unordered copy with the entries of `changes`, which reuses the columns."""
+        table = replace(
+            self,
+            rows={**self.rows, **changes.rows},
+            evaluations={**self.evaluations, **changes.evaluations},
+            has_sizes=False,
+        )
+        for includes_absent, entries, changed in (
+            (True, table.rows, changes.rows),
+            (False, table.evaluations, changes.evaluations),
+        ):
+            indexed = [(i, changed[key]) for i, key in enumerate(entries) if key in changed]
+            for (get_value, has_absent), old in self._columns.items():
+                if has_absent == includes_absent:
+                    column = old + [None] * (len(entries) - len(old))
+                    for index, scores in indexed:
+                        column[index] = get_value(scores)
+                    table._columns[get_value, has_absent] = column
+        return table
+
+    def select_headline(self, primary_metric: str) -> "ScoreTable":
+        """Return this table with the metric that `primary_metric` implies for its entries."""
+        table = replace(self, metric=self.choose_metric(list_preferred_metrics(primary_metric)))
+        table._columns.update(self._columns)
+        return table
+
     def choose_metric(self, metrics: Iterable[str]) -> str:
         """Return the first of `metrics` that most members report, or else the accuracy."""
         return next(filter(self._is_reported, metrics), "accuracy")
@@ -140,42 +188,56 @@ class ScoreTable:
     def _is_reported(self, metric: str) -> bool:
         """Last known scores count, so members that omit `metric` must outnumber the outliers."""
         get_value = _create_score_getter(metric)
-        if not self.list_values(get_value, includes_absent=True):
+        if not self._has_values(get_value, includes_absent=True):
             return False
 
-        def count_members(group: Collection[MemberScores]) -> tuple[int, int]:
-            """Count the members with the score, and those whose rows of one class have none."""
-            lacking = [scores for scores in group if get_value(scores) is None]
-            return len(group) - len(lacking), sum(s.balanced_sample_count == 0 for s in lacking)
+        def count_members(*, includes_absent: bool) -> tuple[int, int, int]:
+            """Count all members, those with the score, and those with rows of one class only."""
+            classify = _create_classifier(metric, includes_absent)
+            column = self._get_column(classify, includes_absent=includes_absent)
+            omitting_count, sending_count, one_class_count = map(column.count, _SCORE_STATES)
+            return omitting_count + sending_count + one_class_count, sending_count, one_class_count
 
-        rows = [row for row in self.rows.values() if row.has_scores]
-        known_count, one_class_count = count_members(rows)
-        if known_count < count_required_members(len(rows), one_class_count, _METRIC_QUORUM):
+        row_count, known_count, one_class_count = count_members(includes_absent=True)
+        if known_count < count_required_members(row_count, one_class_count, _METRIC_QUORUM):
             return False
-        measured = [entry for entry in self.evaluations.values() if entry.accuracy is not None]
-        sending_count, one_class_count = count_members(measured)
-        omitting_count = len(measured) - sending_count - one_class_count
-        tolerated_count = max(sending_count, compute_outlier_limit(len(rows)))
+        measured_count, sending_count, one_class_count = count_members(includes_absent=False)
+        omitting_count = measured_count - sending_count - one_class_count
+        tolerated_count = max(sending_count, compute_outlier_limit(row_count))
         return omitting_count <= tolerated_count and not self._have_all_stopped(get_value)
+
+    def _has_values(self, get_value: Getter, *, includes_absent: bool) -> bool:
+        column = self._get_column(get_value, includes_absent=includes_absent)
+        return any(map(is_not, column, repeat(None)))
 
     def list_values(self, get_value: Getter, *, includes_absent: bool) -> list[float]:
         values = self._get_column(get_value, includes_absent=includes_absent)
         return [value for value in values if value is not None]
 
+    def list_measured_scores(self, metric: str) -> list[float]:
+        """Return the scores of this version in `metric`, which is the name of a primary metric."""
+        return self.list_values(_create_score_getter(metric), includes_absent=False)
+
     def _list_scores(self, get_value: Getter) -> list[float]:
         """Return the values of `all_members`, in which a failed evaluation scores 0."""
-        if not self.list_values(get_value, includes_absent=True):
+        if not self._has_values(get_value, includes_absent=True):
             return []
+        get_column = partial(self._get_column, includes_absent=True)
         pairs = zip(
-            self.rows.values(), self._get_column(get_value, includes_absent=True), strict=True
+            get_column(get_value), get_column(_create_field_getter("failed_version")), strict=True
         )
-        values = [value if row.failed_version is None else 0.0 for row, value in pairs]
-        return [value for value in values if value is not None]
+        return [
+            value if failed_version is None else 0.0
+            for value, failed_version in pairs
+            if value is not None or failed_version is not None
+        ]
 
     def _have_all_stopped(self, get_value: Getter) -> bool:
         """Return whether every member that had this score has stopped sending it."""
-        if self.list_values(get_value, includes_absent=False):
+        if self._has_values(get_value, includes_absent=False):
             return False
+        if not self._has_values(get_value, includes_absent=True):
+            return True
         pairs = zip(self.rows, self._get_column(get_value, includes_absent=True), strict=True)
         return all(value is None or key in self.evaluations for key, value in pairs)
 
@@ -206,7 +268,7 @@ class ScoreTable:
         return {
             name: metric
             for name, _ in sorted(counts.most_common(MAX_SUMMARIZED_METRIC_COUNT))
-            if (metric := self.summarize_metric(partial(_get_named_score, name)))
+            if (metric := self.summarize_metric(_create_named_getter(name)))
         }
 
     def summarize_scores(self) -> dict[ScoreName, Score]:
@@ -293,7 +355,10 @@ class ScoreTable:
         }
 
     def list_behind_members(
-        self, reference: "ScoreTable", members: MemberCache | None = None
+        self,
+        reference: "ScoreTable",
+        members: MemberCache | None = None,
+        member_ids: Iterable[str] | None = None,
     ) -> list[str]:
         """Return the members that fail, or whose whole interval is below the mean of `reference`.
 
@@ -303,7 +368,8 @@ class ScoreTable:
             return []
         means, get_result = reference.compute_means(), (members or MemberCache()).get_result
         metrics, behind_ids = tuple(means), []
-        for member_id, row in self.rows.items():
+        for member_id in self.rows if member_ids is None else self.rows.keys() & member_ids:
+            row = self.rows[member_id]
             compared = reference._select_compared(row, self.evaluations.get(member_id))
             bounds = get_result((member_id, metrics), _list_upper_bounds, metrics, compared)
             if row.failed_version is not None or any(bound < means[m] for m, bound in bounds):
@@ -349,6 +415,31 @@ def _sort_by_size(rows: Mapping[str, _Row], ordered_member_ids: Sequence[str]) -
     return {key: rows[key] for key in member_ids}
 
 
+def _select_evaluated(evaluations: Iterable[StoredEvaluation]) -> dict[str, StoredEvaluation]:
+    return {entry.member_id: entry for entry in evaluations if entry.state == "evaluated"}
+
+
+def _merge_rows(
+    evaluations: Iterable[StoredEvaluation], last_known: LastKnown, members: MemberCache | None
+) -> dict[str, LastKnownScores]:
+    rows = {member_id: scores for member_id, scores in last_known.items() if scores}
+    get_result = (members or MemberCache()).get_result
+    for entry in evaluations:
+        if entry.sample_count:
+            key = entry.member_id
+            rows[key] = get_result(key, complete_evaluation, rows.get(key), entry)
+    return rows
+
+
+def build_member_changes(
+    evaluations: Collection[StoredEvaluation], last_known: LastKnown
+) -> ScoreTable:
+    """Return only the entries of the members that sent `evaluations`, for `update_members`."""
+    known = {entry.member_id: last_known.get(entry.member_id) for entry in evaluations}
+    rows = _merge_rows(evaluations, known, None)
+    return ScoreTable(rows, _select_evaluated(evaluations), "accuracy", has_sizes=False)
+
+
 def build_score_table(
     evaluations: Collection[StoredEvaluation],
     last_known: LastKnown,
@@ -363,19 +454,12 @@ def build_score_table(
     `is_merged` is False for reports before format version 4, and `primary_metric` is None for those
     before format version 5. Neither may change.
     """
-    current = {entry.member_id: entry for entry in evaluations if entry.state == "evaluated"}
-    if not current:
+    if not (current := _select_evaluated(evaluations)):
         return ScoreTable({}, {}, "accuracy", is_unscored=bool(primary_metric and evaluations))
     if not is_merged:
         last_known = {key: scores for key, scores in last_known.items() if key not in current}
         evaluations = current.values()
-    rows = {member_id: scores for member_id, scores in last_known.items() if scores}
-    get_result = (members or MemberCache()).get_result
-    for entry in evaluations:
-        if entry.sample_count:
-            key = entry.member_id
-            rows[key] = get_result(key, complete_evaluation, rows.get(key), entry)
-    rows = _sort_by_size(rows, ordered_member_ids)
+    rows = _sort_by_size(_merge_rows(evaluations, last_known, members), ordered_member_ids)
     current = _sort_by_size(current, ordered_member_ids)
     if primary_metric is None:
         measured = {key: entry for key, entry in current.items() if entry.accuracy is not None}
@@ -383,5 +467,4 @@ def build_score_table(
         is_balanced = any(scores.balanced_accuracy is not None for scores in latest.values())
         metric = "balanced_accuracy" if is_balanced else "accuracy"
         return _EarlierFormatTable(rows, current, metric)
-    table = ScoreTable(rows, current, primary_metric)
-    return replace(table, metric=table.choose_metric(list_preferred_metrics(primary_metric)))
+    return ScoreTable(rows, current, primary_metric).select_headline(primary_metric)

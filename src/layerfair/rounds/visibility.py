@@ -82,9 +82,14 @@ def publish_scores(table: ScoreTable, metric: str, members: MemberCache) -> Scor
 class PublishedScores:
     """The published scores of all members, which are rounded and sorted once for all readers."""
 
-    def __init__(self, members: Mapping[str, MemberResult]) -> None:
+    def __init__(
+        self,
+        members: Mapping[str, MemberResult],
+        scores_by_metric: dict[str, list[float]] | None = None,
+    ) -> None:
+        """With the sorted `scores_by_metric` of all members, `members` needs only the reader."""
         self._members = members
-        self._scores_by_metric: dict[str, list[float]] = {}
+        self._scores_by_metric = scores_by_metric or {}
 
     def list_other_scores(self, member_id: str | None, statistics: Statistics) -> OtherScores:
         """Return those of all but `member_id`. Sorting unlinks a member's two scores."""

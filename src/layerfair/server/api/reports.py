@@ -8,9 +8,10 @@ from pydantic_core import to_json
 from layerfair.errors import RequestError
 from layerfair.protocol.report import ListedSummary
 from layerfair.rounds import keys
+from layerfair.rounds.members import confirm_member
 from layerfair.rounds.records import get_settings
 from layerfair.rounds.visibility import anonymize_summary
-from layerfair.server.api.access import CALLER
+from layerfair.server.api.access import CALLER, confirm_caller
 from layerfair.server.api.parsing import get_query_integer, parse_integer
 from layerfair.server.api.served_model import get_model_context, get_served_model
 
@@ -24,12 +25,15 @@ async def find_restricted_member_id(request: web.Request) -> str | None:
     context, member_id = get_model_context(request), request[CALLER].member_id
     if member_id is None:
         return None
-    settings = get_settings(await context.metadata.read(*keys.SETTINGS_KEYS))
-    return None if settings.report_visibility == "named" else member_id
+    credential_key = request[CALLER].credential_key
+    snapshot = await context.metadata.read(*keys.SETTINGS_KEYS, credential_key)
+    confirm_member(snapshot, credential_key, member_id)  # It also checks the model's eligibility.
+    return None if get_settings(snapshot).report_visibility == "named" else member_id
 
 
-@routes.get("/v1/reports/{round_number}")
+@routes.get("/v1/reports/{round_number}", name="confirming-report")
 async def get_report(request: web.Request) -> web.Response:
+    """The reads run concurrently, since each takes several round trips between sites."""
     context, text = get_model_context(request), request.match_info["round_number"]
     output_format = request.query.get("format", "json")
     if output_format not in REPORT_FORMATS:
@@ -38,15 +42,18 @@ async def get_report(request: web.Request) -> web.Response:
             f"format must be one of {', '.join(REPORT_FORMATS)}, received {output_format!r:.80}",
         )
     if text == "latest":
-        number = await context.lookup.get_committed_version()
+        _, number = await asyncio.gather(
+            confirm_caller(request), context.lookup.get_committed_version()
+        )
     else:
         number = parse_integer("round_number", text)
     revision = get_query_integer(request, "revision")
-    cached, member_id = await asyncio.gather(
+    _, cached, member_id = await asyncio.gather(
+        confirm_caller(request),
         get_served_model(request).reports.get_report(context, number, revision),
         find_restricted_member_id(request),
     )
-    body = cached.get_body(output_format, member_id)
+    body = await cached.build_body(output_format, member_id)
     if output_format != "json":
         return web.Response(body=body, content_type="text/csv", charset="utf-8")
     return web.Response(body=body, content_type="application/json")
