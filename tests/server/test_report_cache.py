@@ -110,7 +110,8 @@ async def test_next_anonymous_revision_merges_and_rounds_only_new_scores(context
     tables = record_calls(monkeypatch, reports, "build_score_table")
     bodies = [await request_report(cache, context, member_id) for member_id in member_ids]
     assert bodies == [*map(convert_to_json, views)]
-    assert not tables and len(roundings) <= 2 * (COMMITTED_COUNT + 2)
+    assert not tables
+    assert len(roundings) <= 2 * (COMMITTED_COUNT + 2)
 
 
 async def test_rewritten_and_deleted_values_are_read_again(context):

@@ -226,11 +226,8 @@ class ScoreTable:
         pairs = zip(
             get_column(get_value), get_column(_create_field_getter("failed_version")), strict=True
         )
-        return [
-            value if failed_version is None else 0.0
-            for value, failed_version in pairs
-            if value is not None or failed_version is not None
-        ]
+        values = [value if failed_version is None else 0.0 for value, failed_version in pairs]
+        return [value for value in values if value is not None]
 
     def _have_all_stopped(self, get_value: Getter) -> bool:
         """Return whether every member that had this score has stopped sending it."""

@@ -21,7 +21,7 @@ from layerfair.server.heartbeats import PeerMonitor, ReportPublisher
 from layerfair.server.identity_checks import IdentityMonitor
 from layerfair.server.link_probes import LinkProbes
 from layerfair.server.listener import start_listener
-from layerfair.server.metadata_forwarding import create_merging_routes
+from layerfair.server.metadata_merger import MergerProcess
 from layerfair.server.metadata_monitor import MetadataMonitor
 from layerfair.server.model_context import ModelContext
 from layerfair.server.model_group import ModelGroup
@@ -57,6 +57,7 @@ class ControlPlane:
         self._publisher = ReportPublisher(node.table, node.config.server_index)
         self._heartbeats = PeerClient(node.config, node.table, "control_port")
         self._links = LinkProbes(node.config, node.network.peers)
+        self._merger = MergerProcess(node.config, node.table)
         self._metadata_monitor = MetadataMonitor(
             node.config, node.table, self._election.read_term, self._election.is_read_due
         )
@@ -64,12 +65,12 @@ class ControlPlane:
     async def start_listening(self) -> asyncio.Task[None]:
         config = self._node.config
         routes = [*self._publisher.create_routes(), self._links.create_route()]
-        routes += create_merging_routes(self._node)
         return await start_listener(
             create_control_application(self._context, self._models.find_stage_routes, routes),
             config.listen_host,
             config.address.control_port,
             create_peer_server_context(config),
+            divert_connection=self._merger.divert_connection,
             read_bufsize=_READ_BUFFER_BYTES,
         )
 
@@ -93,6 +94,7 @@ class ControlPlane:
             self._links.run(),
             self._metadata_monitor.run(),
             self._identity.run(),
+            self._merger.run(),
             self._run_metadata_tasks(),
         ]
         await gather_or_cancel(loops)

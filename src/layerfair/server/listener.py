@@ -17,7 +17,7 @@ from layerfair._support.sockets import (
 from layerfair.errors import ConfigurationError
 from layerfair.rpc.streams import ALPN_PROTOCOL, MessageHandler, ServerStream, is_message_stream
 from layerfair.server.request_handler import ApiRequestHandler
-from layerfair.tls.acceptor import Acceptor
+from layerfair.tls.acceptor import Acceptor, Diverter
 
 MESSAGE_HANDLER: web.AppKey[MessageHandler] = web.AppKey("message_handler")
 """An application with this key also accepts the connections of `rpc/streams.py`."""
@@ -49,6 +49,7 @@ async def start_listener(
     tls: ssl.SSLContext,
     is_shared: bool = False,
     receive_buffer_bytes: int | None = None,
+    divert_connection: Diverter | None = None,
     **handler_options: Any,
 ) -> asyncio.Task[None]:
     """Return the listener's task. Cancelling it closes the port and every connection.
@@ -80,7 +81,7 @@ async def start_listener(
         tls.set_alpn_protocols([ALPN_PROTOCOL])
         acceptor = Acceptor(tls, partial(_ProtocolSelector, runner.server, handle_message))
     else:
-        acceptor = Acceptor(tls, runner.server)
+        acceptor = Acceptor(tls, runner.server, divert_connection)
 
     async def serve_connections() -> None:
         try:

@@ -1,6 +1,6 @@
 """In a large deployment, HTTP workers send their metadata requests to the server of etcd's leader.
 
-Its control process merges them (`metadata/merging.py`). The choice of that server affects only
+A process there merges them (`metadata_merger.py`). The choice of that server affects only
 speed. A worker without a working connection uses its own server's etcd member.
 """
 
@@ -9,39 +9,27 @@ import time
 from contextlib import suppress
 
 import aiohttp
-from aiohttp import web
 
 from layerfair._support.concurrency import get_first_result, repeat_forever, sleep_until_tick
+from layerfair._support.sockets import configure_peer_socket
+from layerfair.config import format_url
 from layerfair.errors import UnavailableError
 from layerfair.metadata.confirmed import ConfirmedStore
-from layerfair.metadata.forwarded import MergerConnection, serve_requests
-from layerfair.metadata.merging import RequestMerger
+from layerfair.metadata.forwarded import MergerConnection
+from layerfair.metadata.gateway import create_probed_socket
 from layerfair.rounds import keys
-from layerfair.rpc import PeerClient
 from layerfair.rpc.backoff import Backoff
-from layerfair.rpc.timing import FAILURE_SECONDS
+from layerfair.rpc.handshake import Handshake
+from layerfair.rpc.timing import FAILURE_SECONDS, HEARTBEAT_SECONDS
+from layerfair.server.metadata_merger import ALPN_PROTOCOL, REQUESTS_PATH
 from layerfair.server.node import Node
+from layerfair.tls.contexts import create_peer_client_context
 
 MIN_MEMBER_COUNT = 64
 """Fewer members would wait for batches that they cannot fill."""
-_PATH = "/metadata/requests"
 _CHECK_SECONDS = 0.5
 # The failure of a connection that has served this many requests does not lengthen the backoff.
 _MIN_USEFUL_REPLY_COUNT = 50
-
-
-def create_merging_routes(node: Node) -> list[web.RouteDef]:
-    if not isinstance(store := node.metadata.backend, ConfirmedStore):
-        return []
-    merger = RequestMerger(store, node.table.server_count)
-
-    async def handle_connection(request: web.Request) -> web.StreamResponse:
-        stream = web.WebSocketResponse(compress=False)
-        await stream.prepare(request)
-        await serve_requests(merger, stream)
-        return stream
-
-    return [web.get(_PATH, handle_connection)]
 
 
 async def forward_metadata_requests(node: Node) -> None:
@@ -66,17 +54,30 @@ class _Forwarder:
         self._table = node.table
         self._config = node.config
         self._store = store
-        self._client = PeerClient(node.config, node.table, "control_port")
+        self._handshake = Handshake(node.config, None)
+        tls = create_peer_client_context(node.config)
+        tls.set_alpn_protocols([ALPN_PROTOCOL])
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                ssl=tls,
+                socket_factory=lambda address: configure_peer_socket(create_probed_socket(address)),
+            ),
+            timeout=aiohttp.ClientTimeout(total=None),
+        )
         self._backoff = Backoff()
 
     async def forward_to_leader(self) -> None:
         """Return once the leader has changed, and raise UnavailableError if a request failed."""
         if (index := self._choose_server()) is None or self._backoff.is_active(time.monotonic()):
             return
-        name = self._config.servers[index].name
+        name = (server := self._config.servers[index]).name
         try:
             async with asyncio.timeout(self._table.scale_timeout(FAILURE_SECONDS)):
-                stream = await self._client.open_stream(index, _PATH)
+                stream = await self._session.ws_connect(
+                    format_url(server.host, server.control_port) + REQUESTS_PATH,
+                    headers=self._handshake.build_request_headers(name),
+                    timeout=aiohttp.ClientWSTimeout(ws_close=HEARTBEAT_SECONDS),
+                )
             async with stream:
                 connection = MergerConnection(stream, name)
                 await get_first_result(

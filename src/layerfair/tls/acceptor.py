@@ -7,7 +7,7 @@ import resource
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
 from typing import NoReturn, cast
 
@@ -25,6 +25,9 @@ _DESCRIPTOR_FRACTION = 1 / 8
 _EVICTIONS_PER_SECOND = 400
 _RETRY_SECONDS = 0.05
 _HEADER_END = re.compile(rb"[^\r\n]\r?\n\r?\n")
+
+Diverter = Callable[[socket.socket], Awaitable[bool]]
+"""Returns whether it has taken a connection over, before the TLS handshake."""
 
 _authentications: dict[asyncio.BaseTransport | None, asyncio.Event] = {}
 
@@ -77,7 +80,13 @@ class _HeaderBuffer(asyncio.Protocol):
 class Acceptor:
     """A client certificate or a call of `mark_authenticated` authenticates a connection."""
 
-    def __init__(self, tls: ssl.SSLContext, create_protocol: Callable[[], asyncio.Protocol]):
+    def __init__(
+        self,
+        tls: ssl.SSLContext,
+        create_protocol: Callable[[], asyncio.Protocol],
+        divert_connection: Diverter | None = None,
+    ):
+        self._divert_connection = divert_connection
         self.create_protocol = create_protocol
         self.buffered_bytes = 0
         self._tls = tls
@@ -96,9 +105,14 @@ class Acceptor:
                     logger.warning("cannot accept a connection: %s", error)
                     await asyncio.sleep(_RETRY_SECONDS)
                     continue
-                task = asyncio.create_task(self._authenticate_connection(connection))
-                self._accept_times[task] = time.monotonic()
-                task.add_done_callback(self._accept_times.pop)
+                await self.add_connection(connection)
+
+    async def add_connection(self, connection: socket.socket) -> None:
+        """Start the handshake of an accepted connection, once a slot is free."""
+        await self._evict_connections()
+        task = asyncio.create_task(self._authenticate_connection(connection))
+        self._accept_times[task] = time.monotonic()
+        task.add_done_callback(self._accept_times.pop)
 
     def _cancel_handshakes(self) -> None:
         for task in self._accept_times:
@@ -114,12 +128,21 @@ class Acceptor:
                 oldest.cancel()
             await asyncio.wait([oldest], timeout=_RETRY_SECONDS)
 
+    async def _is_diverted(self, connection: socket.socket) -> bool:
+        try:
+            return bool(self._divert_connection and await self._divert_connection(connection))
+        except BaseException:
+            connection.close()  # No transport owns it yet.
+            raise
+
     async def _authenticate_connection(self, connection: socket.socket) -> None:
         loop, header = asyncio.get_running_loop(), _HeaderBuffer(self)
         has_certificate = self._tls.verify_mode == ssl.CERT_REQUIRED
         try:
             with suppress(OSError):
                 async with asyncio.timeout(HEADER_TIMEOUT_SECONDS):
+                    if await self._is_diverted(connection):
+                        return
                     await loop.connect_accepted_socket(
                         self.create_protocol if has_certificate else lambda: header,
                         connection,
