@@ -5,18 +5,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psutil
-from support.cluster import start_cluster, wait_until
+from support.cluster import get_control_process, start_cluster, wait_until
 from support.injection import wait_until_healthy
 from support.metadata_cluster import read_metadata
 from support.raw_api import RawApi, assert_no_unexpected_errors
 
 from layerfair.rounds import keys
 from layerfair.server.metadata_forwarding import MIN_MEMBER_COUNT
-
-
-def get_control_process(server):
-    children = psutil.Process(server.pid).children(recursive=True)
-    return next(child for child in children if child.name() == "etcd").parent()
 
 
 def test_updates_to_all_servers_share_revisions_and_survive_each_merger(tmp_path):

@@ -1,13 +1,15 @@
 """Which slow reads count as a slow link to etcd's leader."""
 
 import asyncio
+import time
 from contextlib import suppress
 
 from support.cluster import start_cluster
+from support.metadata_cluster import create_metadata_cluster
 
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerTable
-from layerfair.rpc.timing import SLOW_REQUEST_SECONDS
+from layerfair.rpc.timing import SETTLING_SECONDS, SLOW_REQUEST_SECONDS
 from layerfair.server.metadata_monitor import MetadataMonitor
 from layerfair.supervisor.leadership import EtcdLeadership
 from layerfair.supervisor.stores import open_local_etcd
@@ -48,3 +50,18 @@ async def test_reads_that_waited_for_an_election_are_no_slow_link(tmp_path):
         finally:
             for member in (*members, monitor._etcd):
                 await member.gateway.close()
+
+
+async def test_probe_that_fails_after_a_computation_is_repeated_once(tmp_path):
+    async def compute_and_fail():
+        deadline = time.thread_time() + SETTLING_SECONDS
+        while time.thread_time() < deadline:
+            pass
+        raise UnavailableError("timeout")
+
+    config = create_metadata_cluster(tmp_path, 1).servers[0].config
+    monitor = MetadataMonitor(config, PeerTable(1), compute_and_fail)
+    monitor.has_contact = True
+    for expected in (True, False):
+        await monitor._probe_contact()
+        assert monitor.has_contact == expected

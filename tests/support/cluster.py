@@ -11,6 +11,7 @@ import time
 from contextlib import contextmanager
 
 import numpy as np
+import psutil
 import tomlkit
 
 from layerfair.cluster.local import LocalCluster
@@ -77,3 +78,8 @@ def wait_until(get_result, timeout=60.0, interval=0.05):
             raise TimeoutError(f"{get_result} returned {result!r} for {timeout} s")
         time.sleep(interval)
     return result
+
+
+def get_control_process(server):
+    children = psutil.Process(server.pid).children(recursive=True)
+    return next(child for child in children if child.name() == "etcd").parent()

@@ -79,7 +79,11 @@ class ControlPlane:
         loops: list[Awaitable[None]] = [
             repeat_forever(
                 PeerMonitor(
-                    self._heartbeats, index, server.name, self._update_report
+                    self._heartbeats,
+                    index,
+                    server.name,
+                    self._update_report,
+                    self._node.network.peers,
                 ).follow_reports,
                 HEARTBEAT_SECONDS,
             )

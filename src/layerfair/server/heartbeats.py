@@ -11,7 +11,7 @@ import logging
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 import aiohttp
@@ -23,6 +23,7 @@ from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import PeerClient, PeerError, PeerTable, ServerHealth
 from layerfair.rpc.handshake import MISMATCH_STATUS
 from layerfair.rpc.timing import DUPLICATE_SECONDS, FAILURE_SECONDS, HEARTBEAT_SECONDS
+from layerfair.server.busy_control import BUSY_PATH
 from layerfair.supervisor.peers import Machine
 
 logger = logging.getLogger(__name__)
@@ -112,6 +113,8 @@ class PeerMonitor:
     server_index: int
     server_name: str
     on_change: Callable[[], None]
+    worker_client: PeerClient | None = None
+    """For `peer_port`, where the server's HTTP workers explain a missing heartbeat."""
     _message_count: int = 0
 
     async def follow_reports(self) -> None:
@@ -152,10 +155,25 @@ class PeerMonitor:
 
     async def _replace_stream(self) -> None:
         message_count = self._message_count
-        await self._request_report(_LAST_REQUEST_SECONDS)
+        extension = asyncio.create_task(self._extend_while_busy())
+        try:
+            await self._request_report(_LAST_REQUEST_SECONDS)
+        finally:
+            extension.cancel()
         # A busy server would have sent a heartbeat too, so the network has dropped the stream.
         if message_count == self._message_count:
             self.client.table.discard_connections(self.server_index)
+
+    async def _extend_while_busy(self) -> None:
+        """Count each confirmation that the control process computes as a heartbeat."""
+        while client := self.worker_client:
+            with suppress(PeerError):
+                send = client.request_unconditionally
+                await send(self.server_index, BUSY_PATH, b"", None, _LAST_REQUEST_SECONDS)
+                # Link probes would otherwise attribute their timeouts to the network.
+                report = replace(client.table.get_health(self.server_index), is_responsive=False)
+                client.table.set_health(self.server_index, report)
+            await asyncio.sleep(HEARTBEAT_SECONDS)
 
     async def _request_report(self, timeout: float) -> None:
         """Unlike a stream, a request verifies both identities and describes a mismatch."""

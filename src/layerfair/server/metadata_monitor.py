@@ -18,6 +18,7 @@ from layerfair.rpc.timing import (
     HEARTBEAT_SECONDS,
     LEADER_PAUSE_SECONDS,
     METADATA_PROBE_SECONDS,
+    SETTLING_SECONDS,
     SLOW_REQUEST_SECONDS,
     STALE_SECONDS,
 )
@@ -51,6 +52,7 @@ class MetadataMonitor:
         self._status_seconds = 0.0
         self._slow_since: float | None = None
         self._term = 0
+        self._is_excused = False
 
     def is_slow(self) -> bool:
         seconds = time.monotonic() - (self._slow_since or math.inf)
@@ -66,12 +68,20 @@ class MetadataMonitor:
 
     async def _probe_contact(self) -> None:
         loop, started_at = asyncio.get_running_loop(), time.monotonic()
+        start_cpu_seconds, was_excused, self._is_excused = (
+            time.thread_time(),
+            self._is_excused,
+            False,
+        )
         timer = loop.call_later(SLOW_REQUEST_SECONDS, self._record_slow_read)
         try:
             async with timeout_unless_overloaded(METADATA_PROBE_SECONDS):
                 self.has_contact = await self._confirm_contact()
         except (UnavailableError, TimeoutError):
-            self.has_contact = False
+            # After a computation, timers fire before replies are read, so one more probe decides.
+            cpu_seconds = time.thread_time() - start_cpu_seconds
+            self._is_excused = not was_excused and cpu_seconds >= SETTLING_SECONDS
+            self.has_contact &= self._is_excused
         finally:
             timer.cancel()
         if time.monotonic() - started_at < max(HEARTBEAT_SECONDS, self._estimate_load_delay()):

@@ -30,6 +30,7 @@ from layerfair.rpc import HedgeTimeoutError, PeerError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake, parse_model_header
 from layerfair.rpc.hedging import SourcesFailedError
 from layerfair.rpc.streams import MAX_BODY_BYTES, Header, Message, MessageHandler
+from layerfair.server.busy_control import create_busy_route
 from layerfair.server.link_probes import create_probe_route
 from layerfair.server.listener import MESSAGE_HANDLER
 from layerfair.server.model_context import ModelContext
@@ -163,6 +164,7 @@ def create_peer_application(context: ModelContext) -> web.Application:
             create_route(messages.PAYLOADS_PATH, messages.PayloadsRequest, send_payloads),
             create_route(DIGEST_PATH, DigestQuery, compute_digest),
             create_route(OUTCOME_PATH, OutcomeQuery, find_outcome),
+            create_busy_route(context.node.table, context.node.config.server_index),
         ],
     )
     application[MESSAGE_HANDLER] = create_message_handler(
