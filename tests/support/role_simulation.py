@@ -8,11 +8,11 @@ from faults.topologies import ROUND_PORT_NAMES
 from layerfair.rpc import ServerHealth
 from layerfair.rpc.roles import assign_roles, find_live_term
 from layerfair.rpc.succession import CoordinatorSuccession, LeaderSuccession
-from layerfair.rpc.timing import FAILURE_SECONDS, HEARTBEAT_SECONDS
+from layerfair.rpc.timing import FAILURE_SECONDS, HEARTBEAT_SECONDS, NO_PROGRESS_SECONDS
 
 STEP_SECONDS = 2 * HEARTBEAT_SECONDS
 # Longer than any timer that can still move a role.
-_STABLE_SECONDS = FAILURE_SECONDS + STEP_SECONDS
+_STABLE_SECONDS = NO_PROGRESS_SECONDS + STEP_SECONDS
 _ETCD_ELECTION_SECONDS = 1.5
 _FIELD_BY_PORT = {
     "control_port": "down_indexes",

@@ -6,7 +6,7 @@ from layerfair._support.timeouts import extend_timeout
 from layerfair.rpc.backoff import Backoff
 from layerfair.rpc.reports import ServerHealth
 from layerfair.rpc.roles import Reports, Roles
-from layerfair.rpc.timing import FAILURE_SECONDS, SETTLING_SECONDS
+from layerfair.rpc.timing import FAILURE_SECONDS, NO_PROGRESS_SECONDS, SETTLING_SECONDS
 
 
 @dataclass
@@ -42,9 +42,17 @@ class CoordinatorSuccession:
         """Return the report of `own_index`, which coordinates `own_term` unless that is 0."""
         duration = self._ineligibility.measure_duration(not roles.can_coordinate, now)
         peer_terms = [reports[index].claimed_term for index in reports if index != own_index]
+        own = reports[own_index]
+        # The servers' probes notice the start and the end of a common outage seconds apart.
+        may_be_common = (
+            (own.is_metadata_slow or not own.has_metadata_contact)
+            and roles.participant_indexes
+            and not (roles.has_stalled_links or own.etcd_blocked_indexes)
+        )
+        timeout = extend_timeout(NO_PROGRESS_SECONDS if may_be_common else SETTLING_SECONDS)
         return replace(
-            reports[own_index],
-            claimed_term=own_term if duration < extend_timeout(SETTLING_SECONDS) else 0,
+            own,
+            claimed_term=own_term if duration < timeout else 0,
             observed_term=max(peer_terms, default=0),
             participant_indexes=roles.participant_indexes if own_term else (),
         )

@@ -1,0 +1,36 @@
+"""When a coordinator without the metadata resigns."""
+
+from dataclasses import replace
+
+import pytest
+
+from layerfair.rpc import ServerHealth
+from layerfair.rpc.roles import assign_roles
+from layerfair.rpc.succession import CoordinatorSuccession
+from layerfair.rpc.timing import HEARTBEAT_SECONDS
+
+TERM = 7
+
+
+def list_claims(outages):
+    """`outages` has each server's start and end of the time in which it reports no contact."""
+    succession, claims = CoordinatorSuccession(), []
+    for now in (step * HEARTBEAT_SECONDS for step in range(40)):
+        reports = {
+            index: ServerHealth(has_metadata_contact=not start <= now < stop)
+            for index, (start, stop) in enumerate(outages)
+        }
+        for index, report in list(reports.items()):
+            reports[index] = replace(report, ranks=assign_roles(index, 3, reports).ranks)
+        roles = assign_roles(0, 3, reports)
+        claims.append(succession.add_claim(0, reports, roles, TERM, now).claimed_term)
+    return claims
+
+
+@pytest.mark.parametrize("outages", [[(0, 4), (1, 3.5), (2.5, 3.5)], [(0, 6), (0, 3.5), (0, 4)]])
+def test_coordinator_keeps_its_role_through_a_common_outage(outages):
+    assert set(list_claims(outages)) == {TERM}
+
+
+def test_coordinator_resigns_if_only_it_lacks_the_metadata():
+    assert list_claims([(0, 60), (0, 0), (0, 0)]).index(0) * HEARTBEAT_SECONDS <= 4
