@@ -33,7 +33,9 @@ def add_checksum(key: str, value: bytes) -> bytes:
 def verify_entry(key: bytes, stored: bytes) -> tuple[str, bytes]:
     """Return the key and the value without its checksum, or raise CorruptValueError."""
     value = stored
-    if not stored[: len(_PREFIX)].isascii() and any(map(int.__eq__, _PREFIX, stored)):
+    if stored.startswith(_PREFIX) or (
+        not stored[: len(_PREFIX)].isascii() and any(map(int.__eq__, _PREFIX, stored))
+    ):
         value = stored[_HEADER_BYTES:]
         if stored[:_HEADER_BYTES] != _build_header(key, value):
             raise CorruptValueError(key.decode(errors="replace"))

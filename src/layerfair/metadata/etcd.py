@@ -7,16 +7,18 @@ can return an overwritten value before 3.4.42, 3.5.28 and 3.6.9 (journal/lineari
 import asyncio
 import re
 import time
-from base64 import b64decode, b64encode
+from base64 import b64encode
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
+from functools import lru_cache
 from typing import ClassVar
 
 from layerfair._support.timeouts import extend_timeout, timeout_unless_overloaded
 from layerfair.errors import UnavailableError
 from layerfair.metadata.batching import Batcher
 from layerfair.metadata.changes import Change, ChangeNotifier
-from layerfair.metadata.checksums import CorruptValueError, verify_entry
+from layerfair.metadata.checksums import CorruptValueError
+from layerfair.metadata.entry_decoder import EntryDecoder
 from layerfair.metadata.gateway import (
     REQUEST_TIMEOUT_SECONDS,
     EtcdGateway,
@@ -48,6 +50,8 @@ MAX_MERGED_RANGES = 192
 """Of a forwarded read. A full batch of those stays within `MAX_TRANSACTION_OPERATIONS`."""
 MAX_PAGE_SIZE = 4**6
 """In entries. Decoding a reply blocks the event loop, which also sends the heartbeats."""
+# A batch's ranges are sent to a majority of members, and later batches repeat many of them.
+_CACHED_RANGE_COUNT = 2048
 MIN_COMMIT_BYTES_PER_SECOND = 2**20
 MIN_COMMIT_OPERATIONS_PER_SECOND = 1000
 
@@ -59,6 +63,8 @@ _NO_OP_RANGE: Json = {"key": "/w==", "serializable": True}
 # Before 3.5.33, 3.6.14 and 3.7.1, etcd's quota overlooks nested puts. It counts this one, in a
 # branch that is never taken.
 _QUOTA_PUT: Json = {"request_put": {"key": "/w=="}}
+
+_entry_decoder = EntryDecoder()
 
 
 def _encode_bytes(data: bytes) -> str:
@@ -72,7 +78,9 @@ def _encode_bounds(key_range: Range) -> Json:
     return {"key": _encode_bytes(start)}
 
 
+@lru_cache(_CACHED_RANGE_COUNT)
 def _encode_range(key_range: Range, revision: int = 0) -> Json:
+    """Do not modify the result."""
     request = _encode_bounds(key_range) | {"serializable": True}  # A no-op delete overrides this.
     if revision:
         request |= {"revision": revision, "limit": MAX_PAGE_SIZE}
@@ -86,13 +94,7 @@ def _encode_range(key_range: Range, revision: int = 0) -> Json:
 
 
 def _decode_entries(response: Json) -> list[Entry]:
-    return [
-        Entry(
-            *verify_entry(b64decode(kv["key"]), b64decode(kv.get("value", ""))),
-            int(kv["mod_revision"]),
-        )
-        for kv in response.get("kvs", ())
-    ]
+    return _entry_decoder.decode_entries(response["kvs"]) if "kvs" in response else []
 
 
 def _decode_range(key_range: Range, response: Json) -> RangeResult:
@@ -329,7 +331,7 @@ class EtcdStore:
         self, key_range: Range, revision: int, timeout: float, entries: list[Entry]
     ) -> list[Entry]:
         """Extend `entries`, which are the first ones of the range, by the rest."""
-        request = _encode_range(key_range, revision)["request_range"]
+        request = dict(_encode_range(key_range, revision)["request_range"])
         while True:
             if entries:
                 request["key"] = _encode_bytes(entries[-1].key.encode() + b"\0")
