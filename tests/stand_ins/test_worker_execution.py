@@ -35,7 +35,7 @@ def publish_model(directory, module, **options):
 @pytest.fixture(scope="module")
 def published(tmp_path_factory):
     torch.manual_seed(0)
-    layers = [nn.Linear(8, 256), nn.Linear(256, 256), nn.ReLU(inplace=True), nn.Linear(256, 2)]
+    layers = [nn.Linear(8, 512), nn.Linear(512, 512), nn.ReLU(inplace=True), nn.Linear(512, 2)]
     return publish_model(tmp_path_factory.mktemp("model"), nn.Sequential(*layers))
 
 
@@ -87,7 +87,7 @@ def test_memory_limit_moves_threads_into_the_operators(
     published, monkeypatch, member_count, expected
 ):
     member_bytes = measure_member_bytes(model := published[0])
-    assert member_bytes > 4 * (256 * 256 + 2 * 128 * 256)
+    assert member_bytes > 4 * (512 * 512 + 2 * 128 * 512)
     monkeypatch.setattr(threads, "MAX_CONCURRENT_MEMBER_BYTES", int(member_count * member_bytes))
     torch.set_num_threads(4)
     with threads.open_program_map(model) as map_members:
@@ -108,7 +108,7 @@ def test_program_that_is_small_or_writes_to_its_weights_runs_one_member_at_a_tim
 
 
 @pytest.mark.skipif(not torch.backends.mkldnn.is_available(), reason="needs oneDNN")
-@pytest.mark.parametrize("shape", [(300,), (5, 300), (2, 3, 300), (0, 300)])
+@pytest.mark.parametrize("shape", [(520,), (5, 520), (2, 3, 520), (0, 520)])
 @pytest.mark.parametrize(
     "variant", ["plain", "no-bias", "frozen", "frozen-bias", "transposed", "scalar-bias", "float64"]
 )
@@ -116,9 +116,9 @@ def test_linear_operator_has_the_outputs_and_gradients_of_pytorch(shape, variant
     torch.manual_seed(0)
     dtype = torch.float64 if variant == "float64" else torch.float32
     rows = torch.randn(*shape, 2, dtype=dtype)[..., 0].requires_grad_()
-    weight = torch.randn(300, 256, dtype=dtype).T
+    weight = torch.randn(520, 512, dtype=dtype).T
     weight = weight if variant == "transposed" else weight.contiguous()
-    bias = torch.randn(1 if variant == "scalar-bias" else 256, dtype=dtype)
+    bias = torch.randn(1 if variant == "scalar-bias" else 512, dtype=dtype)
     arguments = [rows, weight.requires_grad_(variant != "frozen")]
     arguments += [bias.requires_grad_(variant != "frozen-bias")] * (variant != "no-bias")
     results = []

@@ -8,8 +8,8 @@ import torch
 
 from layerfair.torch.program import get_operator
 
-# For a smaller weight, the conversions cost more than oneDNN gains.
-_MIN_ONEDNN_WEIGHT_SIZE = 256 * 256
+# For a smaller weight, the conversions and their handovers of the GIL cost what oneDNN gains.
+_MIN_ONEDNN_WEIGHT_SIZE = 512 * 512
 
 
 def _compute_linear(
