@@ -14,7 +14,7 @@ from layerfair.aggregation import (
 from layerfair.aggregation.member_state import select_members
 from layerfair.aggregation.settings import Strategy
 from layerfair.coordinator.fenced_term import Term
-from layerfair.metadata import Snapshot
+from layerfair.metadata import Range, Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.aborts import find_version_before_abort
 from layerfair.rounds.members import get_revoked_ids
@@ -36,7 +36,6 @@ from layerfair.storage.layout import ObjectReference
 
 # One report of a loss may come from a read that raced a repair.
 _LOSS_CONFIRMATION_COUNT = 3
-_REVOCATION_RANGES = (keys.REVOCATIONS, keys.build_range(keys.MEMBERS))
 _LOSS_REASON = "this member's stored data was damaged on more than a minority of servers"
 _TOO_FEW_REASON = "fewer than min_updates of the round's updates could be applied"
 
@@ -55,15 +54,25 @@ class ClosedRound:
     """Set if `record.restore_version` follows from an abort, and not from a rollback."""
 
 
-async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
+def list_round_ranges(number: int) -> list[Range | str]:
+    """Return the ranges from which round `number` is computed."""
+    return [
+        keys.build_key(keys.ROUNDS, number),
+        keys.build_range(keys.ADMISSIONS, number),
+        keys.build_key(keys.REJECTIONS, number),
+        keys.build_range(keys.EVALUATIONS, number - 1),
+        RESULT_RANGE,
+        keys.REVOCATIONS,
+        keys.build_range(keys.MEMBERS),
+    ]
+
+
+async def read_closed_round(term: Term, state: RoundState, snapshot: Snapshot) -> ClosedRound:
+    """`snapshot` has the round's `list_round_ranges`, and is not older than `state`."""
     previous, number = state.published, state.published.version + 1
     round_key = keys.build_key(keys.ROUNDS, number)
     admissions = keys.build_range(keys.ADMISSIONS, number)
     rejections_key = keys.build_key(keys.REJECTIONS, number)
-    evaluations = keys.build_range(keys.EVALUATIONS, previous.version)
-    snapshot = await term.metadata.read(
-        round_key, admissions, rejections_key, evaluations, RESULT_RANGE, *_REVOCATION_RANGES
-    )
     record = get_record(snapshot, round_key, RoundRecord)
     # A round can close before any member has evaluated its predecessor's version.
     if not record.is_closed_by_guard:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from layerfair.coordinator.closed_round import plan_closed_round
 from layerfair.coordinator.fenced_term import Term
+from layerfair.coordinator.round_reader import RoundReader
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys, transitions
 from layerfair.rounds.records import Update, list_records
@@ -24,6 +25,7 @@ _ENTRIES_PER_SECOND = 500
 @dataclass
 class GuardCheck:
     term: Term
+    reader: RoundReader
     _checked_inputs: tuple[int, int, int, bool] | None = None
     _next_check_at: float = 0.0
 
@@ -42,15 +44,20 @@ class GuardCheck:
             or time.monotonic() < self._next_check_at
         ):
             return
-        details = await self.term.metadata.read(*transitions.list_close_ranges(state))
-        if await self._would_restore(state, details, is_overdue):
-            await self.term.commit(
-                transitions.close_round(
-                    state, state_snapshot, details, time.time(), is_closed_by_guard=True
-                )
-            )
-        else:
+        # Only a restore needs a new read, which could delay a regular close.
+        admissions = keys.build_range(keys.ADMISSIONS, state.open_round.number)
+        ranges = [*transitions.list_close_ranges(state), admissions]
+        details = await self.reader.read_inputs(state_snapshot, ranges)
+        if not await self._would_restore(state, details, is_overdue):
             self._checked_inputs = inputs
+        else:
+            details = await self.reader.metadata.read(*ranges)
+            if await self._would_restore(state, details, is_overdue):
+                await self.term.commit(
+                    transitions.close_round(
+                        state, state_snapshot, details, time.time(), is_closed_by_guard=True
+                    )
+                )
         interval = max(_MIN_INTERVAL_SECONDS, len(details.list("")) / _ENTRIES_PER_SECOND)
         self._next_check_at = time.monotonic() + interval
 
@@ -60,7 +67,6 @@ class GuardCheck:
             return False
         checkpoint = await self.term.load_checkpoint(state.published)
         # The losses in late updates can outvote the evaluations.
-        admissions = keys.build_range(keys.ADMISSIONS, record.number)
-        updates = list_records(await self.term.metadata.read(admissions), admissions.key, Update)
+        updates = list_records(details, keys.build_prefix(keys.ADMISSIONS, record.number), Update)
         plan = await asyncio.to_thread(plan_closed_round, record, checkpoint, updates)
         return plan.restore_reason is not None

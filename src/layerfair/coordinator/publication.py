@@ -1,5 +1,6 @@
 """Compute a closed round, make its results durable and publish them."""
 
+import asyncio
 import logging
 import time
 from dataclasses import dataclass, replace
@@ -42,8 +43,8 @@ from layerfair.rounds.records import (
 )
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.transitions import publish_round
-from layerfair.storage.catalog import declare_intent
-from layerfair.storage.layout import StoredModel, create_reference
+from layerfair.storage.catalog import Intent, declare_intent
+from layerfair.storage.layout import ObjectReference, StoredModel, create_reference
 from layerfair.storage.writer import create_memory_source, write_object
 
 logger = logging.getLogger(__name__)
@@ -60,58 +61,99 @@ class _ComputedRound:
 
 
 async def publish_closed_round(
-    term: Term, lookup: RoundLookup, job: RoundJob, state: RoundState, state_snapshot: Snapshot
+    term: Term,
+    lookup: RoundLookup,
+    job: RoundJob,
+    state: RoundState,
+    state_snapshot: Snapshot,
+    inputs: Snapshot,
 ) -> None:
     """Compute the closed round, store its objects and commit its publication.
 
-    Nothing is agreed before the final transaction, so any coordinator may start over.
+    `inputs` is the argument of `read_closed_round`. Nothing is agreed before the final
+    transaction, so any coordinator may start over.
     """
-    computed = await _compute_round(term, lookup, job, state)
+    result: asyncio.Future[_ComputedRound] = asyncio.get_running_loop().create_future()
+    direction_encoding = get_direction_encoding(state.settings.step_encoding)
+    # An intent needs no sizes, so it is declared during the computation.
+    model, step, checkpoint = (create_reference(k, 0) for k in ("model", "step", "checkpoint"))
+    direction = create_row_reference("direction", term.schema, direction_encoding)
+
+    async def compute_round() -> None:
+        result.set_result(await _compute_round(term, lookup, job, state, inputs))
+
+    async def store_round() -> None:
+        async with declare_intent(term.metadata, model, step, direction, checkpoint) as intent:
+            await _store_round(term, job, state, state_snapshot, await result, intent)
+
+    # After a failed stage, the next attempt does not wait for the intent's abort.
+    await gather_or_cancel([compute_round(), store_round()])
+
+
+async def _store_round(
+    term: Term,
+    job: RoundJob,
+    state: RoundState,
+    state_snapshot: Snapshot,
+    computed: _ComputedRound,
+    intent: Intent,
+) -> None:
+    """`intent` has the IDs of the model, the step, the direction and the checkpoint."""
     closed, checkpoint = computed.closed, _advance_checkpoint(computed)
-    encoded, objects = encode_json(checkpoint), _create_objects(term, computed)
-    checkpoint_reference = create_reference("checkpoint", len(encoded))
-    references = (*vars(objects).values(), checkpoint_reference)
-    async with declare_intent(term.metadata, *references) as intent:
-        coverage, stand_in_writes = await plan_stand_in_state(term, computed.plan, computed.outcome)
-        stored, _ = await gather_or_cancel(
-            [
-                job.store_model(computed.base, computed.step, objects),
-                write_object(term.network, checkpoint_reference, create_memory_source(encoded)),
-            ]
+    model, step, direction, declared_checkpoint = intent.references
+    objects = RoundObjects(
+        replace(model, size=computed.base.reference.size),
+        replace(step, size=get_step_file_size(term.schema, computed.step)),
+        direction,
+    )
+    tasks = (
+        asyncio.create_task(job.store_model(computed.base, computed.step, objects)),
+        asyncio.create_task(_store_checkpoint(term, checkpoint, declared_checkpoint)),
+        asyncio.create_task(plan_stand_in_state(term, computed.plan, computed.outcome)),
+    )
+    await gather_or_cancel(tasks)
+    stored, checkpoint_reference = tasks[0].result(), tasks[1].result()
+    coverage, stand_in_writes = tasks[2].result()
+    intent.references = (objects.model, objects.step, direction, checkpoint_reference)
+    publication = _build_publication(computed, stored, job.timings)
+    publication = replace(publication, stand_in_coverage=coverage)
+    published = _build_version(state.published, computed.plan, stored, publication)
+    published = replace(published, checkpoint=checkpoint_reference, direction=direction)
+    transaction = publish_round(
+        state_snapshot, closed.record, publication, published, closed.rejections_revision
+    )
+    for part in (
+        Transaction({keys.REVOCATIONS: closed.revocations_revision}, deletes=[keys.REVOCATIONS]),
+        stand_in_writes,
+        await plan_version_candidate(term, state, published, checkpoint.state),
+        await plan_restore_effects(term, state, closed, computed.plan),
+    ):
+        transaction = transaction.merge(part)
+    if await intent.commit(term.metadata, term.fence_transaction(transaction)):
+        term.cache_checkpoint(checkpoint_reference, checkpoint)
+        logger.info(
+            "published version %d from %s on %s: %s",
+            published.version,
+            format_count(published.participant_count, "update"),
+            format_count(len(job.server_indexes), "server"),
+            publication.timings,
         )
-        assert stored is not None  # For the type checker: only `write_object` returns None.
-        publication = _build_publication(computed, stored, job.timings)
-        publication = replace(publication, stand_in_coverage=coverage)
-        published = _build_version(state.published, computed.plan, stored, publication)
-        published = replace(published, checkpoint=checkpoint_reference, direction=objects.direction)
-        transaction = publish_round(
-            state_snapshot, closed.record, publication, published, closed.rejections_revision
-        )
-        for part in (
-            Transaction(
-                {keys.REVOCATIONS: closed.revocations_revision}, deletes=[keys.REVOCATIONS]
-            ),
-            stand_in_writes,
-            await plan_version_candidate(term, state, published, checkpoint.state),
-            await plan_restore_effects(term, state, closed, computed.plan),
-        ):
-            transaction = transaction.merge(part)
-        if await intent.commit(term.metadata, term.fence_transaction(transaction)):
-            term.cache_checkpoint(checkpoint_reference, checkpoint)
-            logger.info(
-                "published version %d from %s on %s: %s",
-                published.version,
-                format_count(published.participant_count, "update"),
-                format_count(len(job.server_indexes), "server"),
-                publication.timings,
-            )
+
+
+async def _store_checkpoint(
+    term: Term, checkpoint: Checkpoint, declared: ObjectReference
+) -> ObjectReference:
+    encoded = encode_json(checkpoint)
+    reference = replace(declared, size=len(encoded))
+    await write_object(term.network, reference, create_memory_source(encoded))
+    return reference
 
 
 async def _compute_round(
-    term: Term, lookup: RoundLookup, job: RoundJob, state: RoundState
+    term: Term, lookup: RoundLookup, job: RoundJob, state: RoundState, inputs: Snapshot
 ) -> _ComputedRound:
     started_at = time.monotonic()
-    closed = await read_closed_round(term, state)
+    closed = await read_closed_round(term, state, inputs)
     checkpoint = await recover_applied_versions(
         lookup, term.network, closed.checkpoint, state.published
     )
@@ -150,15 +192,6 @@ def _advance_checkpoint(computed: _ComputedRound) -> Checkpoint:
     }
     history = {member_id: latest[member_id] for member_id in state.stored_member_ids}
     return Checkpoint(state, history)
-
-
-def _create_objects(term: Term, computed: _ComputedRound) -> RoundObjects:
-    direction_encoding = get_direction_encoding(computed.step_encoding)
-    return RoundObjects(
-        model=create_reference("model", computed.base.reference.size),
-        step=create_reference("step", get_step_file_size(term.schema, computed.step)),
-        direction=create_row_reference("direction", term.schema, direction_encoding),
-    )
 
 
 def _build_version(

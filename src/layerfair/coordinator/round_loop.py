@@ -20,6 +20,7 @@ from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.bootstrap import bootstrap_deployment
+from layerfair.coordinator.closed_round import list_round_ranges
 from layerfair.coordinator.commit import commit_published_round
 from layerfair.coordinator.event_ages import EventAges
 from layerfair.coordinator.fenced_term import Term
@@ -29,13 +30,13 @@ from layerfair.coordinator.migration import migrate_metadata
 from layerfair.coordinator.precomputation import Precomputer
 from layerfair.coordinator.publication import publish_closed_round
 from layerfair.coordinator.replacement import publish_replacement
+from layerfair.coordinator.round_reader import RoundReader
 from layerfair.coordinator.version_average import VersionAverage
 from layerfair.errors import LayerfairError, UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys, transitions
 from layerfair.rounds.schedule import RoundState, decide_action
-from layerfair.rounds.state import RoundStateReader
 from layerfair.rpc.succession import ConditionTimer
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
 from layerfair.storage.scratch import Scratch
@@ -90,7 +91,8 @@ class Coordinator:
         self._excluded_indexes: set[int] = set()
         self._ages = ages
         self._grams = GramMemory(term.schema)
-        self._guard_check = GuardCheck(term)
+        self._reader = RoundReader(term.metadata)
+        self._guard_check = GuardCheck(term, self._reader)
         self._precomputer = Precomputer(term, self._create_job)
         self._grams.wait_for_precomputation = self._precomputer.wait_for_pass
 
@@ -136,7 +138,7 @@ class Coordinator:
         raise UnavailableError("the coordinator's step was cancelled")
 
     async def _follow_schedule(self) -> None:
-        term, reader = self.term, RoundStateReader(self.term.metadata)
+        term, reader = self.term, self._reader
         while True:
             self._idle_seconds = 0.0
             state, state_snapshot = await reader.read_state()
@@ -144,7 +146,8 @@ class Coordinator:
                 return  # This server is about to load the new schema.
             match decide_action(state, *self._measure_ages(state)).action:
                 case "close":
-                    details = await term.metadata.read(*transitions.list_close_ranges(state))
+                    ranges = transitions.list_close_ranges(state)
+                    details = await reader.read_inputs(state_snapshot, ranges)
                     with self._track_transition():
                         await term.commit(
                             transitions.close_round(state, state_snapshot, details, time.time())
@@ -238,7 +241,11 @@ class Coordinator:
         job = self._create_job()
         self.term.is_publishing = True
         try:
-            publication = publish_closed_round(self.term, self._lookup, job, state, state_snapshot)
+            ranges = list_round_ranges(state.published.version + 1)
+            inputs = await self._reader.read_inputs(state_snapshot, ranges)
+            publication = publish_closed_round(
+                self.term, self._lookup, job, state, state_snapshot, inputs
+            )
             await get_first_result([publication, self._watch_servers(job)])
             self._attempts.end_series(time.monotonic(), job.server_indexes)
             self.term.loss_counts.clear()

@@ -122,6 +122,9 @@ def close_round(
     """
     number = state.open_round.number
     record = replace(freeze_inputs(state, details, now), is_closed_by_guard=is_closed_by_guard)
+    if not is_closed_by_guard and state.replacement_version is None:
+        # `read_closed_round` adds them. A large record would need an object, and two more writes.
+        record = replace(record, evaluations={})
     schema_version = state.replacement_version or state.open_round.schema_version
     next_round = OpenRound(number + 1, now, state.rollback_version, schema_version)
     puts = {
