@@ -7,10 +7,17 @@ from collections import Counter
 from pathlib import Path
 
 from support.cluster import start_cluster
-from support.raw_api import connect_members
+from support.raw_api import connect_members, read_response
 
 HOOKS_DIRECTORY = Path(__file__).parents[1] / "support" / "counting_hooks"
-MAX_OPERATION_COUNTS = {"download": 2, "upload": 3, "evaluation": 2, "status": 1, "report": 3}
+MAX_OPERATION_COUNTS = {
+    "download": 2,
+    "upload": 3,
+    "evaluation": 2,
+    "status": 1,
+    "report": 3,
+    "poll": 2,
+}
 
 
 def test_each_request_of_a_member_needs_few_metadata_operations(tmp_path, monkeypatch):
@@ -37,6 +44,20 @@ def test_each_request_of_a_member_needs_few_metadata_operations(tmp_path, monkey
         for member in members:
             send_request("status", member, "GET", "/v1/status")
             send_request("report", member, "GET", "/v1/reports/1")
+        model = members[0].fetch_model()
+        polls = [
+            member.start_request(
+                "GET",
+                "/v1/model?after_version=1&wait=60",
+                headers={"Test-Label": f"poll {member.member_id}"},
+            )
+            for member in members
+        ]
+        for member in members:
+            assert member.put_update("second", model).status == 200
+        for poll in polls:
+            with poll:
+                assert read_response(poll).headers["Layerfair-Version"] == "2"
     counts = Counter(path.read_text().splitlines())
     for name, limit in MAX_OPERATION_COUNTS.items():
         median = statistics.median(counts[f"{name} {member.member_id}"] for member in members)

@@ -5,21 +5,27 @@ import hashlib
 import uuid
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from functools import partial
 
 from aiohttp import web
 
 from layerfair.admin_actions.audit import Action, Change, apply_action
 from layerfair.errors import UnavailableError
-from layerfair.metadata import Transaction
+from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.encodings import (
     BASE_DIGEST_HEADER,
     QUANTIZED_HEADER,
     STEP_MEDIA_TYPE,
     encode_flags,
 )
-from layerfair.rounds.served_versions import ModelSelection, select_version
-from layerfair.server.api.access import CALLER, confirm_caller, get_origin
+from layerfair.rounds import keys
+from layerfair.rounds.records import Published, get_record
+from layerfair.rounds.served_versions import (
+    CallerInputs,
+    ModelSelection,
+    read_selection_inputs,
+    select_version,
+)
+from layerfair.server.api.access import CALLER, get_origin
 from layerfair.server.api.conditional import get_byte_range, is_not_modified, satisfies_if_match
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer, parse_seconds
 from layerfair.server.api.problems import create_problem
@@ -72,15 +78,37 @@ async def get_model(request: web.Request) -> web.StreamResponse:
     context, after_version = get_model_context(request), get_query_integer(request, "after_version")
     after_version = -1 if after_version is None else after_version
     wait_seconds = parse_seconds("wait", request.query.get("wait", "0"), MAX_WAIT_SECONDS)
-    watcher = get_served_model(request).watcher
-    if wait_seconds and watcher.version <= after_version:
-        await confirm_caller(request)
-        async with request[SLOT].count_as_long_poll() as should_yield:
-            await watcher.wait_for_version(request, after_version, wait_seconds, should_yield)
-    select_model = partial(
-        select_version, context.metadata, request[CALLER], schema_version=context.schema_version
-    )
+    inputs = await _wait_for_version(request, after_version, wait_seconds) if wait_seconds else None
+
+    def select_model(is_requested: Callable[[ModelSelection], bool]) -> Awaitable[ModelSelection]:
+        nonlocal inputs
+        snapshot, inputs = inputs, None  # A repeated selection needs a new read.
+        return select_version(
+            context.metadata, request[CALLER], is_requested, context.schema_version, snapshot
+        )
+
     return await send_selection(request, select_model, after_version)
+
+
+async def _wait_for_version(
+    request: web.Request, after_version: int, timeout: float
+) -> Snapshot | None:
+    """Return the argument `inputs` of `select_version`.
+
+    A publication ends thousands of waits at once, so the caller's keys are read before the wait.
+    """
+    watcher, caller = get_served_model(request).watcher, request[CALLER]
+    inputs = await read_selection_inputs(get_model_context(request).metadata, caller)
+    if get_record(inputs, keys.PUBLISHED, Published).version > after_version:
+        return inputs
+    caller_inputs = CallerInputs.from_snapshot(inputs, caller)
+    del inputs  # The shared values can be large.
+    async with request[SLOT].count_as_long_poll() as should_yield:
+        await watcher.wait_for_version(request, after_version, timeout, should_yield)
+    if watcher.snapshot is None or watcher.version <= after_version:
+        return None
+    # It has a later version than the first read, and was therefore read during this request.
+    return caller_inputs.add_shared_inputs(watcher.snapshot)
 
 
 async def send_selection(

@@ -9,9 +9,12 @@ from typing import NamedTuple
 from aiohttp import web
 
 from layerfair._support.concurrency import get_seconds_until_tick
+from layerfair.metadata import Snapshot
 from layerfair.protocol.long_polls import INTERIM_HEADER, INTERIM_VALUE
 from layerfair.rounds import keys
+from layerfair.rounds.model_store import read_active_model
 from layerfair.rounds.records import Published, get_record
+from layerfair.rounds.served_versions import SHARED_KEYS
 from layerfair.server.api.server_states import is_peer_table_current
 from layerfair.server.model_context import ModelContext
 
@@ -40,11 +43,13 @@ class _LongPoll(NamedTuple):
 
 @dataclass
 class VersionWatcher:
-    """It only ends waits. A read through the Raft log then chooses each response."""
+    """All waits that a publication ends share one read of `SHARED_KEYS`."""
 
     context: ModelContext
     version: int = -1
     """The latest version that was read."""
+    snapshot: Snapshot | None = None
+    """The read that gave `version`."""
     _waiters: dict[asyncio.Future[None], _LongPoll] = field(default_factory=dict)
     _task: asyncio.Task[None] | None = None
     _interim_sent_at: float = 0.0
@@ -72,7 +77,8 @@ class VersionWatcher:
     async def _follow_version(self) -> None:
         try:
             while self._waiters:
-                snapshot = await self.context.metadata.read(keys.PUBLISHED)
+                snapshot = await read_active_model(self.context.metadata, *SHARED_KEYS)
+                self.snapshot = snapshot
                 self.version = get_record(snapshot, keys.PUBLISHED, Published).version
                 await self._wait_until_read_is_due(snapshot.revision)
         except Exception as error:
