@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,7 +9,7 @@ import pytest
 from xxhash import xxh3_128_hexdigest
 
 from layerfair._support.serialization import decode_json
-from layerfair.compute import assembly, messages, partial_file
+from layerfair.compute import assembly, messages, partial_file, payload_fetching
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.row_objects import create_row_reference, get_tile_layout
 from layerfair.compute.worker import Worker
@@ -168,22 +167,22 @@ def test_file_that_changes_after_its_hash_is_not_published(server, monkeypatch, 
 
 @pytest.mark.parametrize("group_bytes", [1 << 20, 1 << 30])
 def test_payloads_are_fetched_with_one_request_for_each_group(server, monkeypatch, group_bytes):
-    request, requests, read_payloads = server.create_request(1), [], assembly.read_payloads
+    request, requests = server.create_request(1), []
+    read_payloads = payload_fetching.read_payloads
 
     def record_request(scratch, payloads_request):
         requests.append(payloads_request)
         return read_payloads(scratch, payloads_request)
 
-    monkeypatch.setattr(assembly, "_PAYLOAD_GROUP_BYTES", group_bytes)
-    monkeypatch.setattr(assembly, "read_payloads", record_request)
+    monkeypatch.setattr(payload_fetching, "_MIN_GROUP_BYTES", group_bytes)
+    monkeypatch.setattr(payload_fetching, "_MAX_GROUP_BYTES", group_bytes)
+    monkeypatch.setattr(payload_fetching, "read_payloads", record_request)
     asyncio.run(server.assemble_and_verify(request))
     assert len(requests) == -(-request.objects.step.size // group_bytes) < len(server.parts)
 
 
 def test_payload_that_changes_in_the_step_file_is_not_applied(server):
     request = server.create_request(1)
-    config = SimpleNamespace(servers=[SimpleNamespace(name="server-1")])
-    server.worker = replace(server.worker, config=config)
 
     async def corrupt_payload(task, arguments):
         if task is assembly.assemble_part and arguments[-1]:

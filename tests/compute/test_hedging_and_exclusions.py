@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from xxhash import xxh3_128_hexdigest
 
-from layerfair.compute.assembly import PayloadSource, _fetch_payloads
+from layerfair.compute.assembly import PayloadSource
 from layerfair.compute.driver import RoundJob, StageError
 from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.job_order import JobEpoch
@@ -18,6 +18,7 @@ from layerfair.compute.messages import (
     SOURCE_FAILED_STATUS,
     SOURCE_TIMEOUT_STATUS,
 )
+from layerfair.compute.payload_fetching import fetch_payloads
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.errors import UnavailableError
 from layerfair.protocol.status import ServerProblem
@@ -142,18 +143,18 @@ async def create_assembly_failure(server_index, unreachable_indexes):
             raise PeerError(index, "connection refused")
         return b""
 
-    peers = SimpleNamespace(request=request_payloads)
+    peers = SimpleNamespace(transfer=request_payloads)
     network = SimpleNamespace(table=PeerTable(5), server_index=server_index, peers=peers)
-    worker = SimpleNamespace(network=network, scratch=SimpleNamespace(model_name="default"))
+    scratch = SimpleNamespace(model_name="default")
     pieces = [
         SimpleNamespace(index=index, start=0, tensor=SimpleNamespace(start=0))
         for index in range(5)
         if index != server_index
     ]
     record, digest = SimpleNamespace(payload_size=0), xxh3_128_hexdigest(b"")
-    sources = {piece.index: PayloadSource(record, digest, piece.index) for piece in pieces}
+    group = [(piece, PayloadSource(record, digest, piece.index)) for piece in pieces]
     response = await _report_failures(
-        None, lambda _: _fetch_payloads(worker, "job", pieces, sources)
+        None, lambda _: fetch_payloads(network, scratch, "job", group)
     )
     error = PeerError(server_index, "refused", response.status, response.text)
     return StageError("/stage", COORDINATOR, {server_index: error})

@@ -1,4 +1,4 @@
-"""Worker tasks that gather the step's payloads, and build the step, model and direction."""
+"""Worker tasks that build the model and the direction from the step's payloads."""
 
 import itertools
 import os
@@ -11,14 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_128_hexdigest
 
-from layerfair._support.quorum import get_minority_count
-from layerfair._support.serialization import encode_json
-from layerfair.compute.messages import PAYLOADS_PATH, PayloadsRequest, StepDescription
+from layerfair.compute.messages import StepDescription
 from layerfair.compute.row_objects import get_row_encoding
 from layerfair.compute.worker import Worker
 from layerfair.errors import UnavailableError
-from layerfair.rpc.hedging import gather_with_hedge, merge_errors
-from layerfair.rpc.timing import FETCH_HEDGE_SECONDS
 from layerfair.storage.codec import Buffer, encode_stripes
 from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.model_cache import BLOCK_BYTES
@@ -46,8 +42,6 @@ from layerfair.tensors.tiles import Piece, get_tiling
 
 # A payload exceeds its piece's float32 size by less than this: one padded block and a frame header.
 _PAYLOAD_OVERHEAD_BYTES = 256
-# A group costs one request to every server. Building starts once the first group has arrived.
-_PAYLOAD_GROUP_BYTES = 8 << 20
 _MAX_PART_TILE_COUNT = 64
 # A part's fixed costs are its task, and appending to the direction's shards.
 _MIN_PART_TILE_COUNT = 20
@@ -127,11 +121,6 @@ def get_payload_offset(piece: Piece) -> int:
     return get_encoded_size(coordinate, "float32") + piece.index * _PAYLOAD_OVERHEAD_BYTES
 
 
-def read_payloads(scratch: Scratch, request: PayloadsRequest) -> bytes:
-    with get_job_path(scratch, request.job_id, "payloads").open("rb", buffering=0) as file:
-        return b"".join(os.pread(file.fileno(), size, offset) for offset, size in request.extents)
-
-
 def _is_dithered(schema: ModelSchema, step: StepDescription) -> bool:
     pieces = get_tiling(schema).pieces
     return any(pieces[index].tensor.dtype_code in DITHERED_CODES for index in step.payloads)
@@ -166,24 +155,6 @@ def plan_step_file(schema: ModelSchema, step: StepDescription) -> dict[int, Step
     return records
 
 
-def group_payloads(records: Mapping[int, StepRecord]) -> list[list[int]]:
-    """Return one piece index for each distinct payload, in ranges of the step file."""
-    indexes = {record.payload_offset: index for index, record in records.items()}
-    groups = itertools.groupby(sorted(indexes), lambda offset: offset // _PAYLOAD_GROUP_BYTES)
-    return [[indexes[offset] for offset in offsets] for _, offsets in groups]
-
-
-async def gather_payloads(
-    worker: Worker, job_id: str, sources: Mapping[int, PayloadSource]
-) -> None:
-    """Write a group of `group_payloads` to the step file."""
-    pieces = [worker.tiling.pieces[index] for index in sources]
-    payloads = await _fetch_payloads(worker, job_id, pieces, sources)
-    with get_job_path(worker.scratch, job_id, "step").open("r+b") as file:
-        file.seek(sources[pieces[0].index].record.payload_offset)
-        _write_new_pages(file, memoryview(b"".join(payloads[index] for index in sources)))
-
-
 def _write_new_pages(file: BinaryIO, content: memoryview) -> None:
     """Write to a hole of a file that all workers share.
 
@@ -216,7 +187,7 @@ async def assemble_part(
             if source := sources.get(piece.index):
                 record = source.record
                 payload = os.pread(step_file.fileno(), record.payload_size, record.payload_offset)
-                _verify_payload(worker, piece, payload, source.digest, worker.network.server_index)
+                verify_payload(piece, payload, source.digest, worker.network.server_index)
                 direction, encoded = _convert_payload(record, payload, piece.get_encoding(encoding))
                 tiles[piece.tile_index - first_tile, piece.get_byte_range(encoding)] = encoded
                 content = apply_record(record, direction, np.frombuffer(content, np.uint8)).data
@@ -283,41 +254,8 @@ def append_direction(
         )
 
 
-def _verify_payload(
-    worker: Worker, piece: Piece, payload: Buffer, digest: str, server_index: int
-) -> None:
+def verify_payload(piece: Piece, payload: Buffer, digest: str, server_index: int) -> None:
     if xxh3_128_hexdigest(payload) != digest:
-        name = worker.config.servers[server_index].name
-        raise UnavailableError(f"piece {piece.index} of the step is corrupt on {name}")
-
-
-async def _fetch_payloads(
-    worker: Worker, job_id: str, pieces: Sequence[Piece], sources: Mapping[int, PayloadSource]
-) -> dict[int, memoryview]:
-    """Return the verified payloads by piece index."""
-    network, payloads = worker.network, {}
-    changed = [(piece, sources[piece.index]) for piece in pieces if piece.index in sources]
-
-    async def fetch_from(server_index: int) -> None:
-        owned = [pair for pair in changed if pair[1].server_index == server_index]
-        extents = tuple((get_payload_offset(p), source.record.payload_size) for p, source in owned)
-        request = PayloadsRequest(job_id, extents, worker.scratch.model_name)
-        content = memoryview(
-            read_payloads(worker.scratch, request)
-            if server_index == network.server_index
-            else await network.peers.request(server_index, PAYLOADS_PATH, encode_json(request))
+        raise UnavailableError(
+            f"piece {piece.index} of the step is corrupt on server-{server_index + 1}"
         )
-        for piece, source in owned:
-            size = source.record.payload_size
-            payloads[piece.index], content = content[:size], content[size:]
-            _verify_payload(worker, piece, payloads[piece.index], source.digest, server_index)
-
-    fetches = {index: fetch_from(index) for index in {source.server_index for _, source in changed}}
-    required_count = len(fetches) - get_minority_count(network.table.server_count)
-    # One unreachable source blocks every other server, so the stage's own hedge would never start.
-    _, errors = await gather_with_hedge(
-        network.table, fetches, max(1, required_count), FETCH_HEDGE_SECONDS
-    )
-    if errors:
-        raise merge_errors(errors)
-    return payloads

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import encode_json
-from layerfair.compute import assembly
+from layerfair.compute import assembly, payload_fetching
 from layerfair.compute.assembly import (
     ModelPart,
     PartTarget,
@@ -28,6 +28,7 @@ from layerfair.storage.scratch import Scratch
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.model_file import get_model_header
 from layerfair.tensors.step_file import StepRecord, encode_table
+from layerfair.tensors.tiles import get_tiling
 
 
 class ModelService:
@@ -66,12 +67,15 @@ class ModelService:
             for index, payload in request.step.payloads.items()
         }
 
-        async def gather_payloads(indexes: Sequence[int]) -> None:
-            async with slots:
-                selected = {index: sources[index] for index in indexes}
-                await self._pool.run(assembly.gather_payloads, request.job_id, selected)
+        fetch_slots = asyncio.Semaphore(payload_fetching.CONCURRENT_GROUP_COUNT)
+        pieces = get_tiling(self._schema).pieces
 
-        groups = assembly.group_payloads(records)
+        async def gather_payloads(indexes: Sequence[int]) -> None:
+            group = [(pieces[index], sources[index]) for index in indexes]
+            async with fetch_slots:
+                await payload_fetching.gather_payloads(network, self._scratch, target.job_id, group)
+
+        groups = payload_fetching.group_payloads(sources, request.objects.step.size)
         gathers = {asyncio.create_task(gather_payloads(group)): group for group in groups}
         step_starts = {task: records[group[0]].payload_offset for task, group in gathers.items()}
 

@@ -14,12 +14,12 @@ from layerfair._support.serialization import decode_json, encode_json
 from layerfair.archive.index import ArchiveIndex, get_index_directory
 from layerfair.archive.lookup import OUTCOME_PATH, OutcomeQuery, RoundLookup
 from layerfair.compute import messages
-from layerfair.compute.assembly import read_payloads
 from layerfair.compute.driver import StageError
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.job_order import JobEpoch, JobOrder
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.pass_service import PassService
+from layerfair.compute.payload_fetching import read_payloads
 from layerfair.compute.running_stages import RunningStages
 from layerfair.deployment_identity import read_stored_identities
 from layerfair.errors import UnavailableError
@@ -145,7 +145,8 @@ def create_peer_application(context: ModelContext) -> web.Application:
     async def compute_digest(query: DigestQuery) -> Buffer:
         return await answer_digest_query(context.node.metadata.backend, query)
 
-    async def send_payloads(request: messages.PayloadsRequest) -> Buffer:
+    async def send_payloads(message: Message) -> Buffer:
+        request = decode_json(messages.PayloadsRequest, bytes(message.body))
         scratch = Scratch(data_directory, request.model_name)
         return await asyncio.to_thread(read_payloads, scratch, request)
 
@@ -161,7 +162,6 @@ def create_peer_application(context: ModelContext) -> web.Application:
         context,
         [
             create_route(network.LIST_PATH, network.ShardQuery, list_shards),
-            create_route(messages.PAYLOADS_PATH, messages.PayloadsRequest, send_payloads),
             create_route(DIGEST_PATH, DigestQuery, compute_digest),
             create_route(OUTCOME_PATH, OutcomeQuery, find_outcome),
             create_busy_route(context.node.table, context.node.config.server_index),
@@ -169,7 +169,11 @@ def create_peer_application(context: ModelContext) -> web.Application:
     )
     application[MESSAGE_HANDLER] = create_message_handler(
         Handshake(context.node.config, context.schema_version),
-        {network.APPEND_PATH: append_records, network.READ_PATH: read_records},
+        {
+            network.APPEND_PATH: append_records,
+            network.READ_PATH: read_records,
+            messages.PAYLOADS_PATH: send_payloads,
+        },
     )
     return application
 
