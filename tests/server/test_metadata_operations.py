@@ -7,7 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 from support.cluster import start_cluster
-from support.raw_api import connect_members, read_response
+from support.raw_api import RawApi, connect_members, read_response
 
 HOOKS_DIRECTORY = Path(__file__).parents[1] / "support" / "counting_hooks"
 MAX_OPERATION_COUNTS = {
@@ -58,7 +58,11 @@ def test_each_request_of_a_member_needs_few_metadata_operations(tmp_path, monkey
         for poll in polls:
             with poll:
                 assert read_response(poll).headers["Layerfair-Version"] == "2"
+        admin = RawApi(cluster.admin_kit)
+        assert admin.request("GET", "/v1/model", headers={"Test-Label": "export"}).status == 200
+        assert admin.get_json("/v1/admin/audit")["entries"][-1]["action"] == "model.export"
     counts = Counter(path.read_text().splitlines())
     for name, limit in MAX_OPERATION_COUNTS.items():
         median = statistics.median(counts[f"{name} {member.member_id}"] for member in members)
         assert 1 <= median <= limit, (name, counts)
+    assert 1 <= counts["export"] <= 3  # Authentication, selection, and one commit for both records.

@@ -49,6 +49,8 @@ class ModelSelection:
     """Consecutive recent steps, which may also lead past this version."""
     transaction: Transaction | None = None
     headers: Mapping[str, str] = field(default_factory=dict)
+    inputs: Snapshot | None = None
+    """If set, it has confirmed the caller's credential, and has the audit count."""
 
     def find_steps(self, held_digest: str) -> tuple[StoredModel, ...] | None:
         """Return the fewest step files that turn the model `held_digest` into this version."""
@@ -128,7 +130,7 @@ async def select_version(
         transaction = Transaction(get_revisions(snapshot, served_key), puts)
     if is_requested(
         latest := ModelSelection(
-            published.version, published.model, published.steps, transaction, headers
+            published.version, published.model, published.steps, transaction, headers, snapshot
         )
     ):
         return latest

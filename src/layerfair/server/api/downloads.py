@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from aiohttp import web
 
-from layerfair.admin_actions.audit import Action, Change, apply_action
+from layerfair.admin_actions.audit import Change, add_audit_entry
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.encodings import (
@@ -17,7 +17,9 @@ from layerfair.protocol.encodings import (
     STEP_MEDIA_TYPE,
     encode_flags,
 )
+from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
+from layerfair.rounds.members import confirm_member
 from layerfair.rounds.records import Published, get_record
 from layerfair.rounds.served_versions import (
     CallerInputs,
@@ -30,7 +32,7 @@ from layerfair.server.api.conditional import get_byte_range, is_not_modified, sa
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer, parse_seconds
 from layerfair.server.api.problems import create_problem
 from layerfair.server.api.request_slot import SLOT
-from layerfair.server.api.served_model import get_model_context, get_served_model
+from layerfair.server.api.served_model import get_model_context, get_model_name, get_served_model
 from layerfair.storage.layout import StoredModel
 from layerfair.storage.model_cache import BLOCK_BYTES
 
@@ -138,11 +140,7 @@ async def send_selection(
                 if missing[0] == selection.model:
                     raise
                 held_digests = []  # The whole model makes an unreadable step unnecessary.
-        elif (
-            request.method == "HEAD"
-            or selection.transaction is None
-            or await context.metadata.commit(selection.transaction)
-        ):
+        elif request.method == "HEAD" or await _record_download(request, selection, body):
             break
     if is_not_modified(request, body.entity_tag):
         return web.Response(status=304, headers=_build_headers(selection, body))
@@ -151,11 +149,33 @@ async def send_selection(
         problem = create_problem("invalid_range", f"the range is outside the {body.size} bytes")
         problem.headers["Content-Range"] = f"bytes */{body.size}"
         return problem
-    if request[CALLER].named_credential and request.method != "HEAD":
-        change = Change(Transaction(), {"version": selection.version, "path": request.path})
-        action = Action("model.export", None, [], lambda _: change)
-        await apply_action(context.metadata, action, get_origin(request, uuid.uuid4().hex))
     return await _send_representation(request, selection, body, byte_range)
+
+
+async def _record_download(
+    request: web.Request, selection: ModelSelection, body: _Representation
+) -> bool:
+    """Commit the selection's transaction and an export's audit entry. False means a conflict."""
+    metadata, caller = get_model_context(request).metadata, request[CALLER]
+    transaction = selection.transaction
+    if caller.named_credential and _has_content(request, body):
+        # Revoking the credential writes the audit count, which the entry compares.
+        snapshot = selection.inputs or await metadata.read(keys.AUDIT_COUNT, caller.credential_key)
+        confirm_member(snapshot, caller.credential_key, None)
+        details: dict[str, object] = {"version": selection.version, "path": request.path}
+        if (model_name := get_model_name(request)) != DEFAULT_MODEL:
+            details = {"model": model_name, **details}
+        change = Change(transaction or Transaction(), details)
+        origin = get_origin(request, uuid.uuid4().hex)
+        transaction = add_audit_entry(snapshot, "model.export", change, origin)
+    return transaction is None or await metadata.commit(transaction) is not None
+
+
+def _has_content(request: web.Request, body: _Representation) -> bool:
+    if is_not_modified(request, body.entity_tag):
+        return False
+    byte_range = get_byte_range(request, body.entity_tag, body.size)
+    return byte_range is None or bool(byte_range)
 
 
 async def send_model(
