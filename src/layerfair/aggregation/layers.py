@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, replace
-from itertools import pairwise
+from itertools import islice, pairwise
 
 import numpy as np
 
@@ -18,12 +18,14 @@ from layerfair.aggregation.geometry import (
 from layerfair.aggregation.grams import Geometry, PartitionGrams
 from layerfair.aggregation.policies.blocking import BLOCKED_PROGRESS, detect_blocking_rows
 from layerfair.aggregation.records import (
+    AggregatorState,
     Assessment,
     BoolArray,
     FloatArray,
     LayerReport,
     LayerShape,
     LayerSolution,
+    NormState,
     RoundPlan,
     SketchedParts,
 )
@@ -75,6 +77,23 @@ def list_frozen_indexes(
     """Return the layers of `grams` in which every live update is zero."""
     is_live = _select_live_rows(plan, assessment)
     return [index for index in grams.layers if not grams.compute_norms([index])[is_live].any()]
+
+
+def trim_solve_inputs(plan: RoundPlan, assessment: Assessment) -> tuple[RoundPlan, Assessment]:
+    """Drop the members' records, which no solve reads. They are most of the bytes."""
+    state = plan.state
+    # A buffer's average reads only how many members are known, and whether any has a norm.
+    known_ids = max(assessment.update_norms.keys(), state.losses.keys(), key=len)
+    trimmed = AggregatorState(
+        version=state.version,
+        norms=NormState(dict(islice(state.norms.update_norms.items(), 1))),
+        buffers=state.buffers,
+        buffer_rounds=state.buffer_rounds,
+    )
+    return (
+        replace(plan, state=trimmed, rejections={}),
+        replace(assessment, update_norms=dict.fromkeys(known_ids, 0.0), absent_history={}),
+    )
 
 
 def solve_layers(
@@ -182,8 +201,9 @@ def solve_trainable(
     if parts := solution.sketched_parts:
         solution = replace(solution, sketched_parts=_add_punctual_mean(plan, parts))
     coefficients = np.array(solution.coefficients) * norms
+    products = norms * (cosines @ coefficients)
     suspect_products = {
-        update.member_id: float(norms[index] * (cosines[index] @ coefficients))
+        update.member_id: float(products[index])
         for index, update in enumerate(plan.updates)
         if update.member_id in assessment.suspects
     }

@@ -1,9 +1,13 @@
 """The requests that the coordinator sends to every server, in the order of a round's stages."""
 
+from base64 import b64decode, b64encode
 from dataclasses import dataclass, replace
 from typing import Self
 
+import zstandard
+
 from layerfair._support.json_arrays import JsonFloat64Array
+from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import Assessment, LayerSolution, RoundPlan
 from layerfair.aggregation.passes.records import LayerSum
 from layerfair.errors import UnavailableError
@@ -125,6 +129,13 @@ class SolveInputs:
     assessment: Assessment
     bit_counts: tuple[int, ...]
 
+    def encode_compressed(self) -> str:
+        return b64encode(zstandard.compress(encode_json(self), 1)).decode()
+
+    @classmethod
+    def decode_compressed(cls, text: str) -> Self:
+        return decode_json(cls, zstandard.decompress(b64decode(text)))
+
 
 @dataclass(frozen=True)
 class SolveRequest(JobRequest):
@@ -137,8 +148,8 @@ class SolveRequest(JobRequest):
     """In the order of the plan's rows."""
     live_count: int
     max_history_share: float
-    inputs: bytes
-    """The JSON of `SolveInputs`, which only the workers decode."""
+    inputs: str
+    """The compressed `SolveInputs`, which only the workers decode."""
 
 
 @dataclass(frozen=True)

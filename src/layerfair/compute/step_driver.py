@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 from typing import Protocol
 
-from layerfair._support.serialization import decode_json, encode_json
+from layerfair._support.serialization import decode_json
 from layerfair.aggregation import (
     Assessment,
     LayerSolution,
@@ -16,6 +16,7 @@ from layerfair.aggregation import (
     finish_round,
     partition_layers,
 )
+from layerfair.aggregation.layers import trim_solve_inputs
 from layerfair.compute import messages
 from layerfair.compute.assignment import list_layer_shapes
 from layerfair.compute.gram_driver import GramMemory, Job
@@ -44,6 +45,7 @@ async def solve_round(
     while True:
         session = await grams.update_rows(job, row_ids, widths, len(row_ids), is_closed=True)
         assessment = await _assess_round(job, grams, plan, row_ids)
+        inputs = messages.SolveInputs(*trim_solve_inputs(plan, assessment), tuple(bit_counts))
         request = messages.SolveRequest(
             job_id=job.job_id,
             session=session,
@@ -54,7 +56,7 @@ async def solve_round(
             row_ids=tuple(row_ids),
             live_count=len(plan.updates),
             max_history_share=plan.settings.max_history_share,
-            inputs=encode_json(messages.SolveInputs(plan, assessment, tuple(bit_counts))),
+            inputs=inputs.encode_compressed(),
         )
         result = await _request_solves(job, request)
         if not result.unsolved_indexes:

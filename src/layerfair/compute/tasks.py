@@ -3,7 +3,6 @@
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
 
-from layerfair._support.serialization import decode_json
 from layerfair.aggregation import PartitionGrams
 from layerfair.aggregation.packed_matrix import multiply_strips
 from layerfair.aggregation.passes.planning import plan_steps, replan_step
@@ -24,8 +23,8 @@ async def return_immediately(worker: Worker) -> None:
 
 
 @lru_cache(maxsize=1)
-def _decode_solve_inputs(encoded: bytes) -> SolveInputs:
-    return decode_json(SolveInputs, encoded)
+def _decode_solve_inputs(encoded: str) -> SolveInputs:
+    return SolveInputs.decode_compressed(encoded)
 
 
 async def solve_partitions(
