@@ -27,10 +27,14 @@ def list_preloaded_modules(schema_path: Path, data_directory: Path) -> list[str]
     return []
 
 
+def needs_kernels(schema: ModelSchema) -> bool:
+    quantized = (t for t in schema.tensors if schema.is_quantized(t) and not t.is_frozen)
+    return sum(tensor.size for tensor in quantized) >= _MIN_COMPILED_VALUE_COUNT
+
+
 def _configure_kernels(schema: ModelSchema, data_directory: Path) -> str | None:
     """Return the name of the kernels' module, or None if the model is too small to need it."""
-    quantized = (t for t in schema.tensors if schema.is_quantized(t) and not t.is_frozen)
-    if sum(tensor.size for tensor in quantized) < _MIN_COMPILED_VALUE_COUNT:
+    if not needs_kernels(schema):
         return None
     if not os.access(Path(__file__).parent, os.W_OK):  # Numba's default is beside the source.
         os.environ.setdefault("NUMBA_CACHE_DIR", str(data_directory / "compiled-kernels"))

@@ -7,8 +7,10 @@ another model's, and a worker that crashes or hangs affects one model.
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 from typing import Concatenate, NoReturn
 
+from layerfair._support.channel import Channel
 from layerfair._support.concurrency import get_first_result
 from layerfair.compute.worker import P, T, Worker, WorkerPool
 
@@ -38,12 +40,28 @@ class OnDemandPool(WorkerPool):
 
     async def supervise_workers(self) -> NoReturn:
         """The caller runs this instead of `workers`."""
+        if self.needs_kernels:
+            await self._compile_kernels()
         while True:
             if not self._pending_count:
                 self._is_needed = asyncio.Event()
                 await self._is_needed.wait()
             self._used_at = time.monotonic()
             await get_first_result([self._wait_until_idle(), *(w.run() for w in self.workers)])
+
+    async def _compile_kernels(self) -> None:
+        """Start and stop one worker, which fills the disk cache.
+
+        Otherwise all workers would compile the kernels at the same time, in the first round.
+        """
+        has_finished = asyncio.Event()
+
+        async def wait_for_start(channel: Channel) -> None:
+            await channel.receive()
+            has_finished.set()
+
+        worker = replace(self.workers[0], use=wait_for_start, on_failure=has_finished.set)
+        await get_first_result([worker.run(), has_finished.wait()])
 
     async def _wait_until_idle(self) -> None:
         while self._pending_count or time.monotonic() < self._used_at + _IDLE_SECONDS:
