@@ -12,6 +12,7 @@ from typing import Concatenate, NoReturn
 
 from layerfair._support.channel import Channel
 from layerfair._support.concurrency import get_first_result
+from layerfair.compute.kernel_loading import needs_kernels
 from layerfair.compute.worker import P, T, Worker, WorkerPool
 
 # Three rounds of the default length, so that a model that trains never waits for a start.
@@ -40,7 +41,7 @@ class OnDemandPool(WorkerPool):
 
     async def supervise_workers(self) -> NoReturn:
         """The caller runs this instead of `workers`."""
-        if self.needs_kernels:
+        if needs_kernels(self._schema):
             await self._compile_kernels()
         while True:
             if not self._pending_count:

@@ -18,7 +18,7 @@ from layerfair._support.concurrency import gather_or_cancel
 from layerfair.aggregation import LayerShape
 from layerfair.compute.assignment import list_layer_shapes
 from layerfair.compute.disk_reserve import get_reserved_bytes
-from layerfair.compute.kernel_loading import load_kernels, needs_kernels
+from layerfair.compute.kernel_loading import load_kernels
 from layerfair.compute.messages import STAGE_TIMEOUT_SECONDS
 from layerfair.compute.piece_rows import allocate_bytes
 from layerfair.compute.row_objects import get_tile_layout
@@ -140,7 +140,7 @@ class WorkerPool:
         self.worker_count = worker_count
         # More tasks than workers even out their different speeds.
         self.task_count = 2 * worker_count
-        self.needs_kernels = needs_kernels(schema)
+        self._schema = schema
         self.has_started = asyncio.Event()
         self._ready_count = 0
         self._calls: asyncio.Queue[tuple[_Call, asyncio.Future[Any]]] = asyncio.Queue()
