@@ -106,6 +106,25 @@ async def test_corrupt_saved_sum_fails_the_pass(server):
         await server.run_pass({0: server.create_increment([1, 2])})
 
 
+async def test_rows_are_prefetched_only_after_a_cache_miss(server, monkeypatch):
+    prefetches, read, is_cached = [], os.preadv, True
+
+    def read_record(descriptor, buffers, offset, flags=0):
+        if flags and not is_cached:
+            raise BlockingIOError
+        return read(descriptor, buffers, offset)
+
+    monkeypatch.setattr(tile_loader, "_NO_WAIT_FLAG", 8)
+    monkeypatch.setattr(os, "preadv", read_record)
+    monkeypatch.setattr(os, "posix_fadvise", lambda *arguments: prefetches.append(arguments))
+    steps = {0: LayerSum(np.ones((1, ROW_COUNT), np.float32), 4, 1, False, 1)}
+    expected = await server.run_pass(steps)
+    assert not prefetches
+    is_cached = False
+    np.testing.assert_array_equal((await server.run_pass(steps))[0], expected[0])
+    assert len(prefetches) == ROW_COUNT
+
+
 async def test_rows_stay_open_until_another_loader_needs_descriptors(server):
     def count_descriptors():
         return len(os.listdir("/proc/self/fd"))
@@ -114,5 +133,6 @@ async def test_rows_stay_open_until_another_loader_needs_descriptors(server):
     for _ in range(2):
         await server.save_sums()
         assert count_descriptors() == initial_count + ROW_COUNT
-    with TileLoader(server.worker, server.rows.row_ids[:1], [0]):
+    with TileLoader(server.worker, server.rows.row_ids[:1], [0]) as loader:
+        await loader.load_tile(0)
         assert count_descriptors() == initial_count + 1

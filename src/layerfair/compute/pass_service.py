@@ -40,6 +40,8 @@ _SOLVE_BYTES_PER_ENTRY = 4
 _MAX_CONCURRENT_SOLVE_BYTES = 1024 << 20
 # A pass can queue behind those of other owners, so its hedge time grows with the stage's duration.
 _HEDGE_PER_ELAPSED_SECOND = 2
+# A solve waits for a running task, and so do idle workers at the end of a pass.
+_ROWS_PER_FURTHER_TASK = 1500
 
 
 @dataclass
@@ -101,7 +103,8 @@ class PassService:
                 return await self.pool.run(combine_tiles, rows, steps, run)
 
         share = assign_chunks(self._layout, job.owner_indexes)[self.control.server_index]
-        runs = split_share(self.schema, self._layout, share, request.steps, self.pool.worker_count)
+        task_count = self.pool.worker_count * (1 + len(job.row_ids) // _ROWS_PER_FURTHER_TASK)
+        runs = split_share(self.schema, self._layout, share, request.steps, task_count)
         # The hedge compares the servers' times, so one without a tile waits in its queue too.
         results = await gather_or_cancel(map(combine_run, runs or [[]]))
         return encode_json(merge_results(results))

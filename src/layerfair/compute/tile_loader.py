@@ -28,6 +28,7 @@ from layerfair.storage.reader import open_reader
 from layerfair.tensors.quantization import Encoding
 from layerfair.tensors.tiles import Piece
 
+_NO_WAIT_FLAG: int = getattr(os, "RWF_NOWAIT", 0)
 # A record, and its checksum, header and tile.
 _Slot = tuple[memoryview, memoryview, memoryview, memoryview]
 
@@ -62,6 +63,7 @@ class TileLoader:
             memory = memory[records.size :]
         self._tiles: dict[Encoding, tuple[NDArray[np.int64], NDArray[np.uint8]]] = {}
         self._slots: dict[int, _Slot] = {}  # By selected row.
+        self._is_prefetched = False
         # By source and row. A source is a shard index, or the directory of saved tiles.
         self._descriptors: dict[int | str, dict[int, int | None]] = defaultdict(dict)
         # Further files are opened for each read. The other half is for connections.
@@ -81,11 +83,7 @@ class TileLoader:
             if len(selected := rows[self._stored_encodings[rows] == encoding]):
                 self._tiles[encoding] = selected, records[: len(selected)]
                 self._slots.update(zip(selected.tolist(), slots, strict=False))
-        record_indexes = defaultdict(list)  # By shard index.
-        for shard_index, _, record_index in map(self._worker.layout.locate_chunk, tile_indexes):
-            record_indexes[shard_index].append(record_index)
-        for shard_index, indexes in record_indexes.items():
-            self._prefetch_records(shard_index, indexes[0], indexes[-1] + 1 - indexes[0])
+        self._is_prefetched = False
 
     async def load_tile(self, index: int) -> None:
         """Read and verify the tile of the selected rows. This overwrites any other loader's."""
@@ -139,18 +137,36 @@ class TileLoader:
         for row, source in itertools.product(rows, self._descriptors):
             self._close_file(row, source)
 
-    def _prefetch_records(self, shard_index: int, first_index: int, record_count: int) -> None:
+    def _prefetch_records(self) -> None:
         """Start reading all rows concurrently. The kernel's readahead would cache parity too."""
-        descriptors = self._descriptors[shard_index]
-        for row, (record, _, _, _) in self._slots.items():
-            if row not in descriptors and self._spare_descriptor_count > 0:
+        self._is_prefetched, record_indexes = True, defaultdict(list)  # By shard index.
+        for shard_index, _, index in map(self._worker.layout.locate_chunk, self._tile_indexes):
+            record_indexes[shard_index].append(index)
+        for (shard_index, indexes), row in itertools.product(record_indexes.items(), self._slots):
+            if self._spare_descriptor_count > 0:
                 self._get_descriptor(row, shard_index)
-            if (descriptor := descriptors.get(row)) is not None:
-                start, size = first_index * len(record), record_count * len(record)
+            if (descriptor := self._descriptors[shard_index].get(row)) is not None:
+                size = len(self._slots[row][0])
+                start, stop = indexes[0] * size, (indexes[-1] + 1) * size
                 try:
-                    os.posix_fadvise(descriptor, start, size, os.POSIX_FADV_WILLNEED)
+                    os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_WILLNEED)
                 except OSError:
                     continue  # Reading the record reports any defect.
+
+    def _read_cached_record(self, descriptor: int, record: memoryview, offset: int) -> bool:
+        """Return False, and prefetch all records, unless this one is known to be in the cache.
+
+        Prefetching a cached record takes half as long as reading it.
+        """
+        try:
+            if _NO_WAIT_FLAG and os.preadv(descriptor, (record,), offset, _NO_WAIT_FLAG) == len(
+                record
+            ):
+                return True
+        except OSError:
+            pass
+        self._prefetch_records()
+        return False
 
     def _read_records(
         self, tile_index: int, source: int | str, record_index: int, rows: Iterable[int]
@@ -163,7 +179,11 @@ class TileLoader:
             descriptor = descriptors.get(row) or self._get_descriptor(row, source)
             if descriptor is not None:
                 try:
-                    os.preadv(descriptor, (record,), record_index * len(record))
+                    offset = record_index * len(record)
+                    if self._is_prefetched or not self._read_cached_record(
+                        descriptor, record, offset
+                    ):
+                        os.preadv(descriptor, (record,), offset)
                     if checksum == compute_checksum(
                         object_id, shard_index, stripe_index, header, tile
                     ):

@@ -19,9 +19,7 @@ SAVED_SUM_COUNT = 4
 _MIN_ROW_COUNT = 256
 _MAX_ROW_FRACTION = 0.9
 # Above the cosines that margins give to active constraints.
-_ACTIVE_SLACK = 2e-3
-# A row is measured if this multiple of its largest expected error could change its state.
-_ERROR_FACTOR = 2.0
+_ACTIVE_SLACK = 1e-3
 # A smaller relative residual is the float32 rounding of the coefficients.
 _MAX_RELATIVE_RESIDUAL = 1e-6
 _MIN_SINGULAR_VALUE = 1e-4
@@ -54,7 +52,7 @@ def plan_increment(
     is_required: BoolArray,
 ) -> Increment | None:
     """Return None if reading all rows is better. `coefficients` is as in `Refinement`."""
-    is_near = np.abs(slacks) <= _ACTIVE_SLACK + _ERROR_FACTOR * saved.errors
+    is_near = np.abs(slacks) <= _ACTIVE_SLACK + saved.errors
     is_unchanged = ~is_near & (saved.slacks * np.sign(slacks) > _ACTIVE_SLACK)
     weights = np.zeros((len(coefficients), SAVED_SUM_COUNT), np.float32)
     residuals = np.zeros_like(coefficients)
