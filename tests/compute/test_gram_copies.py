@@ -9,7 +9,14 @@ import pytest
 import safetensors.numpy
 
 from layerfair._support.serialization import decode_json
-from layerfair.compute import assignment, gram_copies, gram_plan, gram_service, messages
+from layerfair.compute import (
+    assignment,
+    gram_copies,
+    gram_driver,
+    gram_plan,
+    gram_service,
+    messages,
+)
 from layerfair.compute.gram_copies import GramCopies, export_new_rows
 from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.gram_service import GramService
@@ -59,9 +66,13 @@ async def test_copy_receives_only_the_rows_that_it_lacks():
 
 
 @pytest.mark.parametrize("failed_indexes", [(0,), (1, 3), (2, 4)])
-async def test_failure_after_the_last_pass_repeats_only_that_pass(monkeypatch, failed_indexes):
+@pytest.mark.parametrize(("repeated_share", "pass_count"), [(0, 2), (1, 1)])
+async def test_failure_after_the_last_pass_repeats_only_that_pass(
+    monkeypatch, failed_indexes, repeated_share, pass_count
+):
     """One server reads all rows. Row "0" is dropped at the close."""
     monkeypatch.setattr(assignment, "_MIN_COPIED_PRODUCTS", 0)
+    monkeypatch.setattr(gram_driver, "_MAX_REPEATED_SHARE", repeated_share)
     schema = build_schema({f"layer{index}.weight": np.zeros(2000, "f4") for index in range(10)})
     values = np.random.default_rng(0).integers(-9, 9, (10, 9, 5)).astype(np.float32)
     widths, new_counts = (0,) * 10, []
@@ -103,6 +114,7 @@ async def test_failure_after_the_last_pass_repeats_only_that_pass(monkeypatch, f
     survivors = tuple(index for index in range(5) if index not in failed_indexes)
     session = await run_job(grams := GramMemory(schema), survivors, "87654321", is_closed=True)
     assert max(new_counts) == 3
+    assert grams._last_request.pass_number + 1 == pass_count
     new_counts.clear()
     assert await run_job(grams, survivors, "12345678", is_closed=True) == session
     assert not new_counts

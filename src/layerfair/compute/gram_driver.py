@@ -27,6 +27,9 @@ logger = logging.getLogger(__name__)
 # A pass's new entries, for one layer and for all, bound the memory of workers and of partial sums.
 _MAX_PASS_LAYER_ENTRIES = count_new_entries(0, 2048)
 _MAX_PASS_ENTRIES = 50_000_000
+# After a failure, repeating so few rows of all layers is faster than a separate pass for some.
+_MAX_REPEATED_ROWS = 128
+_MAX_REPEATED_SHARE = 1 / 8
 
 
 class Job(Protocol):
@@ -91,19 +94,19 @@ class GramMemory:
         if not session or session != messages.GramSession(session.session_id, *layout):
             session = messages.GramSession(uuid.uuid4().hex, *layout)
             await self._resume_session(job, session)
-        first, *others = self._layer_sets
-        required_ids = set(row_ids)
-        kept_ids = [row_id for row_id in first.summary.row_ids if row_id in required_ids]
+        required_ids, held_ids = set(row_ids), self._layer_sets[0].summary.row_ids
+        kept_ids = [row_id for row_id in held_ids if row_id in required_ids]
         ordered_ids = tuple(dict.fromkeys([*kept_ids, *row_ids]))
         last = self._last_request
         if not (last and (last.row_ids, last.owner_indexes) == (ordered_ids, job.owner_indexes)):
-            # The layers with the fewest rows can begin while later rows are still being fetched.
-            for layer_set in reversed(self._layer_sets):
+            if len(self._layer_sets) > 1:
+                groups = _group_layer_sets(self._layer_sets, ordered_ids)
+                self._layer_sets = [await asyncio.to_thread(_merge_layer_sets, *g) for g in groups]
+            for layer_set in self._layer_sets:
                 await self._extend_rows(job, session, layer_set, ordered_ids, is_closed)
-        if others:
-            parts = [await asyncio.to_thread(s.summary.export_rows) for s in self._layer_sets]
-            await asyncio.to_thread(first.summary.replace_rows, ordered_ids, (), parts)
-            self._layer_sets = [_LayerSet(tuple(range(len(owners))), first.summary)]
+        if len(self._layer_sets) > 1:
+            merged = await asyncio.to_thread(_merge_layer_sets, ordered_ids, self._layer_sets)
+            self._layer_sets = [merged]
         self.session = session
         return session
 
@@ -164,6 +167,35 @@ class GramMemory:
             parts = [safetensors.numpy.load(body)["summary"] for body in responses if body]
             await asyncio.to_thread(summary.replace_rows, pass_ids, kept, parts)
             kept = tuple(range(row_count))
+
+
+def _group_layer_sets(
+    layer_sets: Sequence[_LayerSet], ordered_ids: tuple[str, ...]
+) -> list[tuple[tuple[str, ...], list[_LayerSet]]]:
+    """Return the sets that share their passes, and the first rows, which all of them have.
+
+    The groups with the fewest rows come first: they can begin while later rows are being fetched.
+    """
+    counts = [len(layer_set.summary.find_prefix(ordered_ids)) for layer_set in layer_sets]
+    layer_count = sum(len(layer_set.layer_indexes) for layer_set in layer_sets)
+    groups: list[tuple[tuple[str, ...], list[_LayerSet]]] = []
+    for count, layer_set in sorted(zip(counts, layer_sets, strict=True), key=lambda pair: pair[0]):
+        max_count = min(_MAX_REPEATED_ROWS, _MAX_REPEATED_SHARE * count) * layer_count
+        if not groups or (count - len(groups[-1][0])) * len(layer_set.layer_indexes) > max_count:
+            groups.append((ordered_ids[:count], []))
+        groups[-1][1].append(layer_set)
+    return groups
+
+
+def _merge_layer_sets(row_ids: tuple[str, ...], layer_sets: Sequence[_LayerSet]) -> _LayerSet:
+    """Every set has `row_ids`, and loses its other rows."""
+    first, *others = layer_sets
+    if others:
+        for layer_set in layer_sets:
+            layer_set.summary.replace_rows(row_ids, layer_set.summary.find_prefix(row_ids), [])
+        first.summary.replace_rows(row_ids, (), [s.summary.export_rows() for s in layer_sets])
+    indexes = sorted(index for layer_set in layer_sets for index in layer_set.layer_indexes)
+    return _LayerSet(tuple(indexes), first.summary)
 
 
 def split_passes(kept_count: int, row_count: int, layer_count: int) -> list[int]:

@@ -194,7 +194,7 @@ class GramService:
         """Extend this server's layers by the new rows. Return the response of the reduce stage."""
         session, own_index = request.session, self._server_index
         entry_count = count_new_entries(len(request.kept_indexes), len(request.row_ids))
-        new_rows: dict[int, Entries] = {}
+        kept_ids, new_rows = request.row_ids[: len(request.kept_indexes)], dict[int, Entries]()
 
         async def fetch_part(indexes: tuple[int, ...], source: int) -> dict[int, Entries]:
             if source == own_index:
@@ -206,7 +206,9 @@ class GramService:
             for index in indexes:
                 entries = [part[index] for part in parts if index in part]
                 total = state.totals[index]
-                new_rows[index] = total.replace_rows(request.row_ids, request.kept_indexes, entries)
+                if len(kept := total.find_prefix(kept_ids)) < len(kept_ids):
+                    raise UnavailableError(f"the Gram matrix of layer {index} lacks kept rows")
+                new_rows[index] = total.replace_rows(request.row_ids, kept, entries)
 
         async def reduce_batch(indexes: tuple[int, ...]) -> None:
             parts = await gather_or_cancel(fetch_part(indexes, i) for i in request.owner_indexes)

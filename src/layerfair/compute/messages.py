@@ -69,7 +69,7 @@ class GramRequest:
     session: GramSession
     row_ids: tuple[str, ...]
     kept_indexes: tuple[int, ...]
-    """Where the first rows were in the previous pass."""
+    """Where the first rows are in the coordinator's summary. Each layer's matrix has them too."""
     owner_indexes: tuple[int, ...]
     """The servers that read rows."""
     layer_indexes: tuple[int, ...]
