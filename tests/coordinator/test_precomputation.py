@@ -46,6 +46,13 @@ def test_overdue_round_has_computed_all_updates(min_updates):
     assert len(passes) <= 7
 
 
+def test_only_fast_arrivals_past_min_updates_rule_out_the_final_pass():
+    fast, slow = (PassSchedule(0.0).record_pass(400, seconds, seconds + 1) for seconds in (20, 600))
+    assert fast.is_update_expected(410, min_updates=1)
+    assert not fast.is_update_expected(410, min_updates=410)
+    assert not slow.is_update_expected(410, min_updates=1)
+
+
 @pytest.mark.parametrize("error", [None, UnavailableError("a server failed")])
 async def test_closed_round_waits_for_the_running_pass_and_cancels_the_next(monkeypatch, error):
     running, jobs = asyncio.Future(), []
@@ -58,17 +65,18 @@ async def test_closed_round_waits_for_the_running_pass_and_cancels_the_next(monk
     snapshot = SimpleNamespace(list=lambda _: [], revision=1)
     term = SimpleNamespace(
         load_checkpoint=AsyncMock(return_value=SimpleNamespace(history={})),
-        metadata=SimpleNamespace(read=AsyncMock(return_value=snapshot)),
         schema=SimpleNamespace(coordinate_count=10**11),
     )
     state = SimpleNamespace(
         has_closed_round=False,
         open_round=SimpleNamespace(number=1),
         published=None,
+        rollback_version=None,
         settings=SimpleNamespace(round_seconds=600, min_updates=1),
         update_count=400,
     )
-    precomputer = precomputation.Precomputer(term, iter(range(9)).__next__)
+    metadata = SimpleNamespace(read=AsyncMock(return_value=snapshot))
+    precomputer = precomputation.Precomputer(term, metadata, iter(range(9)).__next__)
     await precomputer.start_pass_if_due(state, 0)
     await asyncio.sleep(0.01)
     precomputer.start_final_pass(state, snapshot)

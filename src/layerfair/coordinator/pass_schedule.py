@@ -13,6 +13,8 @@ _PROGRESS_SHARE = 2 / 3
 # A pass's fixed cost is about that of this many new rows.
 _FIXED_COST_ROWS = 100
 _NEAR_CLOSE_SECONDS = 30.0
+# From the read of a round's admissions to its close, between sites.
+_CLOSE_SECONDS = 0.3
 # The interval between passes in a round that could close but stays open, as during a pause.
 _OVERDUE_SECONDS = 10.0
 
@@ -33,6 +35,13 @@ class PassSchedule:
         fixed_seconds = (now - started_at) / (1 + new_count / _FIXED_COST_ROWS)
         rate = new_count / max(1e-3, started_at - self.started_at)
         return PassSchedule(started_at, update_count, fixed_seconds, rate)
+
+    def is_update_expected(self, update_count: int, min_updates: int) -> bool:
+        """Return whether one will probably be admitted while the close is being committed.
+
+        If updates still arrived that fast, `update_count` would have passed `min_updates`.
+        """
+        return update_count > min_updates and self.update_rate * _CLOSE_SECONDS > 1
 
     def count_required_updates(self, now: float, deadline: float, min_updates: int) -> int:
         """Return how many new updates make a pass due. The round's timer expires at `deadline`."""

@@ -15,7 +15,7 @@ from layerfair.coordinator.closed_round import build_settings, list_row_ids, sum
 from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.pass_schedule import PassSchedule
 from layerfair.errors import UnavailableError
-from layerfair.metadata import Snapshot
+from layerfair.metadata import MetadataStore, Snapshot
 from layerfair.protocol.encodings import STEP_BIT_COUNTS
 from layerfair.rounds import keys
 from layerfair.rounds.records import Update
@@ -66,6 +66,8 @@ class Precomputer:
     """Runs one pass at a time in the background, for the round after the published one."""
 
     term: Term
+    metadata: MetadataStore
+    """The term's store, but it transfers only the admissions that are new."""
     create_job: Callable[[], RoundJob]
     _progress: _RoundProgress | None = None
     _task: asyncio.Task[None] | None = None
@@ -95,6 +97,10 @@ class Precomputer:
         self.stop_passes()
         self._cancel_unless_running(self._final_task)
         progress, earlier_task = self._get_progress(state, 0), self._running_task
+        if state.rollback_version is not None:
+            return  # The round will apply no update.
+        if progress.schedule.is_update_expected(state.update_count, state.settings.min_updates):
+            return  # It would need another pass, which this one would delay.
 
         async def run_final_pass(job: RoundJob) -> None:
             if earlier_task:
@@ -116,7 +122,10 @@ class Precomputer:
         self.stop_passes()
         self._cancel_unless_running(self._final_task)
         if task := self._running_task:
-            await asyncio.wait([task])
+            try:
+                await asyncio.wait([task])
+            finally:
+                task.cancel()  # An abandoned attempt's successor has other servers.
             if self._error:  # The caller's job has the same servers.
                 raise self._error
 
@@ -147,7 +156,7 @@ class Precomputer:
         admissions = keys.build_range(keys.ADMISSIONS, progress.number)
         with suppress(UnavailableError):  # The round loop reports an outage.
             while True:
-                snapshot = await self.term.metadata.read(admissions, RESULT_RANGE)
+                snapshot = await self.metadata.read(admissions, RESULT_RANGE)
                 await self._run_pass(self.create_job(), state, snapshot, progress)
                 if self._error or not await self._wait_until_due(progress, snapshot.revision):
                     return
@@ -159,7 +168,7 @@ class Precomputer:
         stop_at = time.monotonic() + _FOLLOW_SECONDS
         while self._state and progress is self._progress and time.monotonic() < stop_at:
             count = self._count_required(self._state, progress)
-            if await self.term.metadata.wait_for_change(prefix, revision, _POLL_SECONDS, count):
+            if await self.metadata.wait_for_change(prefix, revision, _POLL_SECONDS, count):
                 return True
         return False
 

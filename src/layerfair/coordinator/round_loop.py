@@ -93,7 +93,7 @@ class Coordinator:
         self._grams = GramMemory(term.schema)
         self._reader = RoundReader(term.metadata)
         self._guard_check = GuardCheck(term, self._reader)
-        self._precomputer = Precomputer(term, self._create_job)
+        self._precomputer = Precomputer(term, self._reader.metadata, self._create_job)
         self._grams.wait_for_precomputation = self._precomputer.wait_for_pass
 
     async def run(self, failures: TaskFailures) -> None:
@@ -148,6 +148,8 @@ class Coordinator:
                 case "close":
                     ranges = transitions.list_close_ranges(state)
                     details = await reader.read_inputs(state_snapshot, ranges)
+                    if details is state_snapshot:  # Then it has the round's inputs too.
+                        self._precomputer.start_final_pass(state, details)
                     with self._track_transition():
                         await term.commit(
                             transitions.close_round(state, state_snapshot, details, time.time())
