@@ -79,7 +79,6 @@ class Server:
             messages.REDUCE_PATH: grams.reduce_partials,
             messages.SOLVE_PATH: passes.solve_layers,
             messages.COMBINE_PATH: passes.combine_rows,
-            messages.READY_PATH: passes.wait_for_worker,
             messages.ASSEMBLE_PATH: models.assemble_model,
         }
         self._lock = asyncio.Lock()
@@ -107,9 +106,8 @@ class Server:
 
     async def request(self, server_index, path, body, *options):
         """Answer a request that the server sends to itself, as the owner of all layers."""
-        request_type = messages.JobRequest if path == messages.READY_PATH else CombineRequest
         with self.measure_cpu(f"request {path.rpartition('/')[2]}"):
-            return await self.handlers[path](decode_json(request_type, body))
+            return await self.handlers[path](decode_json(CombineRequest, body))
 
     def store_update(self, workload, member_index):
         """Return the row's ID. A row that an earlier run left in the directory is reused."""

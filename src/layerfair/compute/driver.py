@@ -31,7 +31,7 @@ from layerfair.tensors.sketches import plan_sketch_widths
 
 _RELEASE_TIMEOUT_SECONDS = 5.0
 # One server may have all of their work, so the others' times predict nothing.
-_UNHEDGED_PATHS = (messages.SOLVE_PATH, messages.READY_PATH)
+_UNHEDGED_PATHS = (messages.SOLVE_PATH,)
 _job_numbers = itertools.count()
 _pending_releases: set[object] = set()
 

@@ -25,7 +25,6 @@ PARTIALS_PATH = "/compute/partials"
 COPY_PATH = "/compute/copy"
 PAYLOADS_PATH = "/compute/payloads"
 # From the owner of a layer to every server, during the solve stage.
-READY_PATH = "/compute/ready"
 COMBINE_PATH = "/compute/combine"
 # The body of a response with this status is the ID of an object that cannot be recovered.
 OBJECT_LOST_STATUS = 410
@@ -156,6 +155,7 @@ class SolveRequest(JobRequest):
 class CombineRequest(JobRequest):
     steps: dict[int, LayerSum]
     """The layers to sum in this pass."""
+    timeout_factor: int
 
 
 @dataclass(frozen=True)

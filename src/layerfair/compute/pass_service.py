@@ -8,7 +8,8 @@ passes of the others. Measurements: journal/passes-by-owners.md.
 import asyncio
 import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.concurrency import gather_or_cancel
@@ -18,7 +19,7 @@ from layerfair.aggregation.passes.records import LayerStep
 from layerfair.aggregation.passes.verification import RoundPasses
 from layerfair.compute import messages, tasks
 from layerfair.compute.assembly import get_job_path
-from layerfair.compute.assignment import assign_chunks, list_layer_shapes, split_share
+from layerfair.compute.assignment import assign_chunks, list_layer_shapes, split_chunks, split_share
 from layerfair.compute.driver import RoundJob
 from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.gram_service import GramService
@@ -30,7 +31,7 @@ from layerfair.compute.row_objects import get_tile_layout
 from layerfair.compute.worker import WorkerPool
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerClient
-from layerfair.rpc.timing import STAGE_HEDGE_SECONDS
+from layerfair.rpc.timing import HANG_SECONDS, STAGE_HEDGE_SECONDS
 from layerfair.storage.scratch import Scratch
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.tiles import get_tiling
@@ -40,8 +41,12 @@ _SOLVE_BYTES_PER_ENTRY = 4
 _MAX_CONCURRENT_SOLVE_BYTES = 1024 << 20
 # A pass can queue behind those of other owners, so its hedge time grows with the stage's duration.
 _HEDGE_PER_ELAPSED_SECOND = 2
-# A solve waits for a running task, and so do idle workers at the end of a pass.
-_ROWS_PER_FURTHER_TASK = 1500
+_MAX_BUSY_SECONDS = STAGE_HEDGE_SECONDS / 2
+# A solve waits for a running task, and so do idle workers at the end of a pass. A task of this many
+# records takes about 15 ms. Quantizing a tile takes as long as reading `_RECORDS_PER_TILE`.
+_MIN_TASK_RECORDS = 1000
+_RECORDS_PER_TILE = 64
+_MAX_TASKS_PER_WORKER = 4
 
 
 @dataclass
@@ -53,7 +58,9 @@ class PassService:
     grams: GramService
     models: ModelService
     _request: messages.SolveRequest | None = None
-    _next_request: asyncio.Event = field(default_factory=asyncio.Event)
+    _solve_count: int = 0
+    """The solve tasks that are running, or are in the pool's queue."""
+    _next_change: asyncio.Event = field(default_factory=asyncio.Event)
 
     def __post_init__(self) -> None:
         self._layout = get_tile_layout(self.schema, self.control.table.server_count)
@@ -71,26 +78,25 @@ class PassService:
             get_job_path(self.scratch, request.job_id, "payloads").touch()
             get_job_path(self.scratch, request.job_id, "sums").touch()
             self._request = request
-            self._next_request.set()
-            self._next_request = asyncio.Event()
+            self._notify_change()
             refinement = asyncio.ensure_future(self._refine_layers(request, matrices))
             await gather_or_cancel([refinement, self.models.delete_other_jobs(request.job_id)])
             return refinement.result()
 
         return encode_json(await self.grams.lend_matrices(request.session, refine_layers))
 
-    async def wait_for_worker(self, request: messages.JobRequest) -> bytes:
-        """Return once this server has the job, and a worker that its first solves do not occupy."""
-        if not self._request or self._request.job_id != request.job_id:
-            async with asyncio.timeout(messages.STAGE_TIMEOUT_SECONDS):
-                await self._next_request.wait()
-        self._get_request(request.job_id)
-        await self.pool.run(tasks.return_immediately)
-        return b""
-
     async def combine_rows(self, request: messages.CombineRequest) -> bytes:
-        """Compute this server's pieces of the requested layers."""
-        job, tiles = self._get_request(request.job_id), get_tiling(self.schema).tiles
+        """Compute this server's pieces of the requested layers.
+
+        The response is empty if solves keep every worker busy, which is no sign of a slow server.
+        """
+        job_id = request.job_id
+        # An owner can finish its solves before the coordinator's request arrives here.
+        await self._wait_until(lambda: self._has_job(job_id), HANG_SECONDS * request.timeout_factor)
+        job, tiles = self._get_request(job_id), get_tiling(self.schema).tiles
+        worker_count = self.pool.worker_count
+        if not await self._wait_until(lambda: self._solve_count < worker_count, _MAX_BUSY_SECONDS):
+            return b""
         rows = PassRows(job.job_id, job.row_ids, job.live_count)
 
         async def combine_run(run: Sequence[int]) -> messages.CombineResult:
@@ -103,14 +109,31 @@ class PassService:
                 return await self.pool.run(combine_tiles, rows, steps, run)
 
         share = assign_chunks(self._layout, job.owner_indexes)[self.control.server_index]
-        task_count = self.pool.worker_count * (1 + len(job.row_ids) // _ROWS_PER_FURTHER_TASK)
-        runs = split_share(self.schema, self._layout, share, request.steps, task_count)
+        whole = split_share(self.schema, self._layout, share, request.steps, 1)
+        chunks = [index for run in whole for index in run]
+        task_count = len(chunks) * (len(job.row_ids) + _RECORDS_PER_TILE) // _MIN_TASK_RECORDS
+        task_count = max(1, min(task_count, _MAX_TASKS_PER_WORKER * worker_count))
+        runs = split_chunks(self._layout, chunks, task_count)
         # The hedge compares the servers' times, so one without a tile waits in its queue too.
         results = await gather_or_cancel(map(combine_run, runs or [[]]))
         return encode_json(merge_results(results))
 
+    def _notify_change(self) -> None:
+        self._next_change.set()
+        self._next_change = asyncio.Event()
+
+    async def _wait_until(self, condition: Callable[[], bool], timeout: float) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                while not condition():
+                    await self._next_change.wait()
+        return condition()
+
+    def _has_job(self, job_id: str) -> bool:
+        return self._request is not None and self._request.job_id == job_id
+
     def _get_request(self, job_id: str) -> messages.SolveRequest:
-        if not self._request or self._request.job_id != job_id:
+        if not (self._request and self._has_job(job_id)):
             raise UnavailableError(f"job {job_id} was replaced, or the server has restarted")
         return self._request
 
@@ -136,20 +159,17 @@ class PassService:
         row_count, frozen_indexes = len(request.row_ids), request.session.frozen_indexes
         partitions = partition_layers(self._layers, row_count, frozen_indexes)
         if solves := [(indexes, None) for indexes in partitions if indexes.start in matrices]:
-            readiness = job.run_stage(messages.READY_PATH, messages.JobRequest(job.job_id))
-            await gather_or_cancel([plan_steps("solve", solves), readiness])
-            del job.timings["ready"]
+            await plan_steps("solve", solves)
         payloads: dict[int, messages.Payload | None] = {}
         while passes.pending and not passes.unsolved_indexes:
             hedge_seconds = _HEDGE_PER_ELAPSED_SECOND * (time.monotonic() - started_at)
             job.timeout_factor = max(
                 job.timeout_factor, math.ceil(hedge_seconds / STAGE_HEDGE_SECONDS)
             )
-            sums = messages.CombineRequest(
-                job.job_id,
-                {i: item.drop_unused_coefficients() for i, item in passes.pending.items()},
-            )
-            responses = await job.run_stage(messages.COMBINE_PATH, sums)
+            steps = {i: item.drop_unused_coefficients() for i, item in passes.pending.items()}
+            sums = messages.CombineRequest(job.job_id, steps, job.timeout_factor)
+            if not all(responses := await job.run_stage(messages.COMBINE_PATH, sums)):
+                continue
             result = merge_results(
                 [decode_json(messages.CombineResult, body) for body in responses]
             )
@@ -184,7 +204,12 @@ class PassService:
                 for indexes, measured in solves[first_index::batch_count]
             ]
             async with semaphore:
-                return await self.pool.run(tasks.solve_partitions, request, partitions)
+                self._solve_count += 1
+                try:
+                    return await self.pool.run(tasks.solve_partitions, request, partitions)
+                finally:
+                    self._solve_count -= 1
+                    self._notify_change()
 
         results = await gather_or_cancel(map(run_batch, range(batch_count)))
         return {index: step for result in results for index, step in result.items()}

@@ -18,10 +18,6 @@ Solve = tuple[Sequence[int], MeasuredStep | None]
 """The indexes of a partition, or those of a measured step and that step."""
 
 
-async def return_immediately(worker: Worker) -> None:
-    """The caller learns that a worker was free."""
-
-
 @lru_cache(maxsize=1)
 def _decode_solve_inputs(encoded: str) -> SolveInputs:
     return SolveInputs.decode_compressed(encoded)

@@ -201,7 +201,6 @@ class StageRoutes:
             create_route(messages.REDUCE_PATH, messages.GramSession, grams.reduce_partials),
             create_route(messages.SOLVE_PATH, messages.SolveRequest, passes.solve_layers),
             create_route(messages.COMBINE_PATH, messages.CombineRequest, passes.combine_rows),
-            create_route(messages.READY_PATH, messages.JobRequest, passes.wait_for_worker),
             create_route(messages.ASSEMBLE_PATH, messages.AssembleRequest, models.assemble_model),
             create_route(messages.RELEASE_PATH, messages.JobRequest, models.release_job),
         ]

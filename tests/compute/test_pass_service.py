@@ -1,0 +1,89 @@
+"""How owners of layers and the servers of their passes wait for each other."""
+
+import asyncio
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.aggregation import LayerSolution
+from layerfair.aggregation.passes.records import LayerStep
+from layerfair.compute import messages, pass_service, tasks
+from layerfair.compute.pass_service import PassService
+from layerfair.errors import UnavailableError
+from layerfair.rpc import PeerTable
+from layerfair.storage.scratch import Scratch
+from layerfair.tensors import build_schema
+
+SCHEMA = build_schema({f"layer{index}.weight": np.zeros(4000, np.float32) for index in range(2)})
+SESSION = messages.GramSession("session", (0, 1), (0, 0))
+REQUEST = messages.SolveRequest("job", SESSION, (0, 1, 2), (0, 1, 2), (1, 0), 1, ("a",), 1, 0.4, "")
+
+
+class Cluster:
+    """Three servers with one worker each. The first two own a layer."""
+
+    def __init__(self, directory):
+        self.solve_permissions = [asyncio.Event(), asyncio.Event()]
+        self.responses, self.has_busy_response = [], asyncio.Event()
+        self.services = [self._create_service(directory / str(i), i) for i in range(3)]
+
+    def _create_service(self, directory, index):
+        directory.mkdir()
+        (scratch := Scratch(directory)).reset()
+
+        async def run_task(task, *arguments):
+            if task is not tasks.solve_partitions:
+                return messages.CombineResult({}, {})
+            await self.solve_permissions[index].wait()
+            return {index: LayerStep(LayerSolution((1.0,), None))}
+
+        async def send_request(target, path, body, *options):
+            request = decode_json(messages.CombineRequest, body)
+            response = await self.services[target].combine_rows(request)
+            self.responses.append((index, target, bool(response)))
+            if not response:
+                self.has_busy_response.set()
+            return response
+
+        return PassService(
+            SCHEMA,
+            scratch,
+            SimpleNamespace(table=PeerTable(3), server_index=index, request=send_request),
+            SimpleNamespace(worker_count=1, task_count=2, run=run_task),
+            SimpleNamespace(
+                lend_matrices=lambda _, solve: solve({index: None} if index < 2 else {})
+            ),
+            SimpleNamespace(delete_other_jobs=lambda _: asyncio.sleep(0)),
+        )
+
+    def start_solve(self, index):
+        return asyncio.create_task(self.services[index].solve_layers(REQUEST))
+
+
+async def test_pass_is_repeated_while_a_solve_occupies_a_servers_workers(tmp_path, monkeypatch):
+    monkeypatch.setattr(pass_service, "_MAX_BUSY_SECONDS", 0.01)
+    cluster = Cluster(tmp_path)
+    solves = [cluster.start_solve(index) for index in (1, 2)]
+    await solves[1]
+    cluster.solve_permissions[0].set()
+    solves.append(cluster.start_solve(0))
+    await asyncio.wait_for(cluster.has_busy_response.wait(), 30)
+    assert not solves[-1].done()
+    cluster.solve_permissions[1].set()
+    results = [decode_json(messages.SolveResult, body) for body in await asyncio.gather(*solves)]
+    assert [list(result.solutions) for result in results] == [[1], [], [0]]
+    assert (0, 1, True) in cluster.responses
+
+
+async def test_pass_that_precedes_the_coordinators_request_waits_for_it(tmp_path):
+    cluster, request = Cluster(tmp_path), messages.CombineRequest("job", {}, 10)
+    response = asyncio.create_task(cluster.services[2].combine_rows(request))
+    await asyncio.sleep(0.01)
+    assert not response.done()
+    await cluster.start_solve(2)
+    assert await response == encode_json(messages.CombineResult({}, {}))
+    with pytest.raises(UnavailableError, match="was replaced"):
+        await cluster.services[2].combine_rows(replace(request, job_id="other", timeout_factor=0))
