@@ -66,7 +66,7 @@ class StallingProxy(TcpProxy):
 
 
 def test_stalled_request_is_repeated_while_a_minority_is_down(tmp_path):
-    cluster = start_cluster(tmp_path, ONE_LAYER, 3, 40, min_updates=40, **FAST_ROUNDS)
+    cluster = start_cluster(tmp_path, ONE_LAYER, 3, 100, min_updates=100, **FAST_ROUNDS)
     with ExitStack() as stack:
         urls = [f"https://127.0.0.1:{s.config.address.control_port}" for s in cluster.servers]
         proxies = [stack.enter_context(StallingProxy(url)) for url in urls]
