@@ -1,9 +1,11 @@
 """No reference, from any of its sources, holds a held-out value or one customer's value."""
 
+from itertools import product
 from unittest import mock
 
 import numpy as np
 import pytest
+from support.known_issues import check_promise, mark_known_issue
 from support.stand_ins import nn, torch
 
 from layerfair import Client, Evaluation
@@ -17,7 +19,7 @@ def draw_rows(generator):
     """Return oversampled transactions. Each of the first five columns describes the customer."""
     row_count = int(generator.integers(200, 3000))
     customers = generator.integers(generator.integers(30, 300), size=row_count)
-    customers[generator.random(row_count) < generator.uniform(0.02, 0.18)] = 0
+    customers[generator.random(row_count) < generator.uniform(0.02, 0.6)] = 0
     counts = generator.poisson(8, 300).astype(float)
     counts[0] = 2 * generator.integers(500, 20_000) + 1
     attributes = [
@@ -88,6 +90,45 @@ def test_reference_holds_no_held_out_value_and_no_value_of_one_customer(tmp_path
         for index, column in enumerate(columns):
             for value in column:
                 owners = set(customers[rows[:, index] == value])
-                # The documented exception: a small whole number may be a category.
-                is_code = value == int(value) and abs(value) < 1000
-                assert len(owners) != 1 or is_code, (seed, index, value)
+                # Any rounding gives some small whole numbers, and multiples of its step.
+                is_round = value in range(-31, 32) or value in range(32, 1000, 2)
+                assert len(owners) != 1 or is_round, (seed, index, value)
+
+
+# The large customer's value, and a function that draws the other customers' values.
+REPEATED_VALUES = {
+    "income": (83_417.25, lambda generator: generator.lognormal(10, 1, 200)),
+    "payment": (437, lambda generator: generator.lognormal(4, 1, 200).round(2)),
+    "count": (437, lambda generator: generator.poisson(3, 200)),
+    "rare count": (37, lambda generator: generator.poisson(0.3, 200)),
+    "tenure": (437, lambda generator: 2 * generator.integers(20, 499, 200)),
+    "category": (77, lambda generator: generator.choice([3, 17, 40, 52], 200)),
+}
+
+
+def count_disclosures(tmp_path, send_rows, name, has_incomes):
+    (value, draw_values), count = REPEATED_VALUES[name], 0
+    for seed, share in enumerate([0.01, 0.1, 0.3, 0.6]):
+        generator = np.random.default_rng(seed)
+        customers = np.where(generator.random(900) < share, 0, generator.integers(1, 200, 900))
+        rows = generator.normal(size=(900, 7))
+        rows[:, 0] = np.where(customers, draw_values(generator)[customers], value)
+        if has_incomes:
+            rows[:, 1] = generator.lognormal(10, 1, 200)[customers]
+        count += value in send_rows(tmp_path / str(seed), rows, generator).quantiles["0"][:, 0]
+    return count
+
+
+@pytest.mark.parametrize("send_rows", [send_sampled_rows, send_flower_rows, send_client_rows])
+@pytest.mark.parametrize(
+    ("name", "has_incomes"),
+    [*product(REPEATED_VALUES, [True]), *product(["income", "payment", "count"], [False])],
+)
+def test_reference_holds_no_value_that_one_customer_repeats(tmp_path, send_rows, name, has_incomes):
+    assert not count_disclosures(tmp_path, send_rows, name, has_incomes)
+
+
+@mark_known_issue("without a column that identifies customers, such rows equal those of a category")
+def test_reference_holds_no_category_of_one_unidentified_customer(tmp_path):
+    count = count_disclosures(tmp_path, send_client_rows, "category", has_incomes=False)
+    check_promise(not count, "the reference has a code that only one customer has")

@@ -73,9 +73,28 @@ def test_no_quantile_is_the_value_of_a_customer_with_many_rows(rows_per_customer
     assert quantiles.mean() == pytest.approx(rows.mean(), rel=0.1)
 
 
-def test_common_value_stays_exact():
-    rows = np.where(draw_normal(1000) > 0, 2**62 + 1, np.arange(1000))
-    assert 2**62 + 1 in summarize_column(rows).tolist()
+@pytest.mark.parametrize("value", [0, -1, 7, 999, -9999, 2**62 + 1])
+def test_common_value_stays_exact_only_if_it_is_small_a_sentinel_or_on_nearly_all_rows(value):
+    rows = np.where(draw_normal(1000) > 0, value, np.arange(1000))
+    assert (value in summarize_column(rows).tolist()) == (value < 2**62)
+    assert summarize_column(np.full(1000, value)).tolist() == [value] * 16
+
+
+def test_standardized_flag_is_nearly_exact_and_equal_among_members():
+    modes = {
+        np.median(summarize_column(np.where(np.arange(1000) < count, 3.17, -0.3159)))
+        for count in (0, 20, 400)
+    }
+    assert modes == {-0.3125}
+
+
+@pytest.mark.parametrize("codes", [[37, 85], [3, 437, 438, 901], [4111, 5411], [10_027, 94_107]])
+def test_codes_stay_exact_beside_features_of_customers_and_of_the_codes(codes):
+    generator = np.random.default_rng(0)
+    column, incomes = generator.choice(codes, 1000), generator.lognormal(10, 1, 100)
+    risks = generator.normal(size=10**5)[column]
+    rows = np.column_stack([column, risks, generator.choice(incomes, 1000), draw_normal(1000)])
+    assert set(build_reference({"x": rows}, "values").quantiles["x"][:, 0]) == set(codes)
 
 
 @pytest.mark.parametrize("dtype", [np.float32, np.int64])
@@ -90,6 +109,12 @@ def test_common_value_stays_exact():
 def test_frequent_codes_of_four_digits_stay_exact(shares, dtype):
     rows = np.repeat(list(shares), [round(1000 * share) for share in shares.values()])
     assert {5411, 5812} <= set(summarize_column(rows.astype(dtype)).tolist())
+
+
+def test_frequent_code_stays_exact_beside_a_feature_of_many_codes():
+    codes = np.concatenate([np.full(300, 437), np.arange(100, 900, 16).repeat(14)])
+    rows = np.column_stack([codes, draw_normal(900)[codes], draw_normal(1000)])
+    assert 437 in build_reference({"x": rows}, "values").quantiles["x"][:, 0]
 
 
 def test_rare_categories_are_drawn_but_no_rare_amount_is_exact():

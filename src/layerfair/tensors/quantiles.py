@@ -1,20 +1,22 @@
 """Summarize each column of a member's rows by quantiles that disclose no customer's exact value."""
 
 from collections import Counter
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair.tensors.category_codes import MIN_COMMON_SHARE, MIN_REPEAT_COUNT, CodeDetector
+
 QUANTILE_COUNT = 16
-MIN_BIN_SIZE = 4
-# A whole number below this is taken for a category or a code for missing values.
-_MAX_CODE_MAGNITUDE = 1000
-# So is one below this, such as a merchant category, in a column that consists of such codes.
-_MAX_LONG_CODE_MAGNITUDE = 10_000
-# Any other value stays exact only if this share of the rows has it, as a customer has many.
-_MIN_COMMON_SHARE = 0.25
-# A rare value stays exact only as a whole number below this. Any other keeps a few leading bits.
+MIN_BIN_SIZE = MIN_REPEAT_COUNT
+# A common value that is no code keeps this many bits, and so stays equal among members.
+_COMMON_VALUE_BIT_COUNT = 5
+# Unless that moves it by more than this share of the column's range.
+_MAX_COMMON_VALUE_ERROR = 1 / 8
+# A rare value stays exact only as a code below this. Any other keeps a few leading bits.
 _MAX_RARE_CODE_MAGNITUDE, _RARE_VALUE_BIT_COUNT = 100, 3
 # A drawn row then has one rare value on average, however many columns have some.
 _MAX_RARE_VALUE_COUNT = QUANTILE_COUNT
@@ -23,30 +25,53 @@ _MAX_RARE_VALUE_COUNT = QUANTILE_COUNT
 def compute_quantiles(array: NDArray[Any]) -> NDArray[Any]:
     """Return a value for each of a column's equal bins, in the dtype of `array`.
 
-    It is the bin's median if that is a code that several rows share, a common value or not finite,
-    so that categories and missing values stay valid. Otherwise it is the bin's coarsened mean.
+    It is the bin's median if that is a code that several rows share or not finite, so that
+    categories and missing values stay valid. A common median is rounded, as a standardized flag
+    cannot be told from a large customer's income. Otherwise it is the bin's coarsened mean.
     Rare categories then replace some copies of a column's most frequent value.
     """
     columns = array.reshape(len(array), -1).astype(np.float64)
-    order = np.argsort(columns, axis=0)
+    detector, order = CodeDetector(columns), np.argsort(columns, axis=0)
     columns = np.take_along_axis(columns, order, axis=0)
     bins = np.array_split(np.arange(len(array)), QUANTILE_COUNT)
     middle_indexes = [indexes[len(indexes) // 2] for indexes in bins]
     medians = columns[middle_indexes]
     counts = np.array([(columns == median).sum(axis=0) for median in medians])
-    is_code = (medians == np.trunc(medians)) & (np.abs(medians) < _MAX_CODE_MAGNITUDE)
-    is_exact = counts >= np.where(is_code, MIN_BIN_SIZE, _MIN_COMMON_SHARE * len(array))
-    is_exact |= _find_long_codes(columns, medians, counts)
+    is_exact = (counts >= MIN_BIN_SIZE) & (medians == np.trunc(medians))
+    for index in np.flatnonzero(is_exact.any(axis=0)):
+        is_repeated = is_exact[:, index]
+        is_exact[is_repeated, index] = detector.find_codes(index, medians[is_repeated, index])
     means = np.array([_compute_finite_mean(columns[indexes]) for indexes in bins])
     means = _coarsen_means(np.ma.masked_where(~np.isfinite(medians), means))
+    means = np.where(
+        counts >= MIN_COMMON_SHARE * len(array), _round_common(medians, means, columns), means
+    )
     # A large integer may have no exact float64.
     exact = np.take_along_axis(array.reshape(len(array), -1), order[middle_indexes], axis=0)
     quantiles = np.where(is_exact | ~np.isfinite(medians), exact, means.astype(array.dtype))
-    _insert_rare_values(quantiles, columns)
+    _insert_rare_values(quantiles, columns, detector)
     return quantiles.reshape(QUANTILE_COUNT, *array.shape[1:])
 
 
-def _insert_rare_values(quantiles: NDArray[Any], columns: NDArray[np.float64]) -> None:
+def _round_common(
+    medians: NDArray[np.float64], means: NDArray[np.float64], columns: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Return the leading bits of `medians`, or `means` where a column is too narrow for those."""
+    is_finite, medians = np.isfinite(columns), np.where(np.isfinite(medians), medians, 0)
+    largest = columns.max(axis=0, where=is_finite, initial=-np.inf)
+    ranges = largest - columns.min(axis=0, where=is_finite, initial=np.inf)
+    fractions, exponents = np.frexp(medians)
+    bits = np.ldexp(fractions, _COMMON_VALUE_BIT_COUNT)
+    # Truncating keeps an index within its range.
+    bits = np.where(medians == np.trunc(medians), np.trunc(bits), np.round(bits))
+    rounded = np.ldexp(bits, exponents - _COMMON_VALUE_BIT_COUNT)
+    is_near = np.abs(rounded - medians) <= _MAX_COMMON_VALUE_ERROR * ranges
+    return np.where(is_near | (ranges == 0), rounded, means)
+
+
+def _insert_rare_values(
+    quantiles: NDArray[Any], columns: NDArray[np.float64], detector: CodeDetector
+) -> None:
     """Replace up to a quarter of the copies of each column's mode by values that no quantile has.
 
     Fraud is often in a rare category, which no drawn row would otherwise have.
@@ -56,7 +81,9 @@ def _insert_rare_values(quantiles: NDArray[Any], columns: NDArray[np.float64]) -
     for column in np.flatnonzero(copy_counts.max(axis=0) >= 4):
         mode = values[copy_counts[:, column].argmax(), column]
         indexes = np.flatnonzero(values[:, column] == mode)
-        rare_values = _list_rare_values(columns[:, column], values[:, column])
+        rare_values = _list_rare_values(
+            columns[:, column], values[:, column], partial(detector.find_codes, column)
+        )
         replacements += [
             (-row_count, column, index, value)
             for index, (value, row_count) in zip(
@@ -70,38 +97,25 @@ def _insert_rare_values(quantiles: NDArray[Any], columns: NDArray[np.float64]) -
 
 
 def _list_rare_values(
-    column: NDArray[np.float64], quantiles: NDArray[np.float64]
+    column: NDArray[np.float64],
+    quantiles: NDArray[np.float64],
+    find_codes: Callable[[NDArray[np.float64]], NDArray[np.bool_]],
 ) -> list[tuple[float, int]]:
     """Return the shared values that `quantiles` omit, with their counts, most frequent first."""
     values, counts = np.unique(column[np.isfinite(column)], return_counts=True)
-    is_code = (values == np.trunc(values)) & (np.abs(values) < _MAX_RARE_CODE_MAGNITUDE)
+    is_code = (counts >= MIN_BIN_SIZE) & (np.abs(values) < _MAX_RARE_CODE_MAGNITUDE)
+    is_code[is_code] = find_codes(values[is_code])
     # A standardized flag is no whole number, and cannot be told from one customer's amount.
     fractions, exponents = np.frexp(values)
     leading_bits = np.trunc(np.ldexp(fractions, _RARE_VALUE_BIT_COUNT))
     values = np.where(is_code, values, np.ldexp(leading_bits, exponents - _RARE_VALUE_BIT_COUNT))
     is_outside = (values < np.nanmin(quantiles)) | (values > np.nanmax(quantiles))
     is_rare = (counts >= MIN_BIN_SIZE) & (is_code | is_outside) & ~np.isin(values, quantiles)
+    is_rare &= counts < MIN_COMMON_SHARE * len(column)  # The quantiles have it, with more bits.
     row_counts = Counter[float]()
     for value, count in zip(values[is_rare].tolist(), counts[is_rare].tolist(), strict=True):
         row_counts[value] += count
     return row_counts.most_common()
-
-
-def _find_long_codes(
-    columns: NDArray[np.float64], medians: NDArray[np.float64], counts: NDArray[np.int64]
-) -> NDArray[np.bool_]:
-    """Return which of the sorted `medians`, each in `counts` rows, are codes of four digits.
-
-    Unlike an amount or one large customer's count, several such values each fill a bin, and
-    together they are common.
-    """
-    values = np.where(np.isfinite(columns), columns, 0)
-    is_whole = (values == np.trunc(values)) & (np.abs(values) < _MAX_LONG_CODE_MAGNITUDE)
-    is_long_column = is_whole.all(axis=0) & (np.mean(values >= _MAX_CODE_MAGNITUDE, axis=0) > 0.5)
-    is_frequent = (counts * QUANTILE_COUNT >= len(columns)) & (medians >= _MAX_CODE_MAGNITUDE)
-    is_first = np.vstack([np.ones_like(is_frequent[:1]), medians[1:] != medians[:-1]])
-    is_common = counts.sum(axis=0, where=is_frequent & is_first) >= _MIN_COMMON_SHARE * len(columns)
-    return np.asarray(is_frequent & is_long_column & is_common)
 
 
 def _compute_finite_mean(rows: NDArray[np.float64]) -> NDArray[np.float64]:
