@@ -37,3 +37,14 @@ def test_revocation_that_only_a_proxy_confirms_fails(cluster, tmp_path, response
     with run_nginx(tmp_path, certificate_path, server.url, {"api": directives}) as url:
         copy_kit(cluster.admin_kit, kit := tmp_path / "kit", [f"{url}/api"])
         assert "a proxy" in run_command(kit, "member", "revoke", "member-001", expected_code=1)
+
+
+@pytest.mark.parametrize("command", [("model", "replace"), ("models", "add", "loans")])
+def test_model_upload_that_only_a_proxy_confirms_fails(cluster, tmp_path, command):
+    server = cluster.servers[0]
+    directives = "if ($request_method = PUT) { return 200 '{}'; }"
+    certificate_path = server.config.directory / "server.pem"
+    with run_nginx(tmp_path, certificate_path, server.url, {"api": directives}) as url:
+        copy_kit(cluster.admin_kit, kit := tmp_path / "kit", [f"{url}/api"])
+        path = cluster.directory / "initial.safetensors"
+        assert "a proxy responded to PUT" in run_command(kit, *command, path, expected_code=1)

@@ -1,5 +1,6 @@
 """No rehearsal or superseded server acknowledges an update, or accepts a revoked credential."""
 
+import base64
 import errno
 import json
 from contextlib import ExitStack, closing
@@ -16,6 +17,7 @@ from support.cluster import (
 )
 from support.commands import add_credential, read_json, run_command
 from support.moves import finish_move, list_server_options, prepare_move
+from support.proxies import ConnectProxy
 from support.raw_api import RawApi, connect_members
 from support.released import extract_release
 
@@ -78,6 +80,24 @@ def test_restore_seals_running_servers_and_takes_their_final_access_list(cluster
         run_command(None, *sealed_backup)
         assert open_backup(tmp_path / "final").manifest.published_version == model.version
         (tmp_path / "final").rename(tmp_path / f"final-{attempt_index}")
+
+
+def test_restore_finds_and_seals_running_servers_through_https_proxy(
+    cluster, tmp_path, monkeypatch
+):
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    arguments = (tmp_path / "backup", "--from", cluster.directory, "--directory", tmp_path / "new")
+    authorization = "Basic " + base64.b64encode(b"user:p@ss").decode()
+    with ConnectProxy([cluster.servers[0].url], authorization) as proxy:
+        for name in ("https_proxy", "no_proxy", "NO_PROXY"):
+            monkeypatch.delenv(name, raising=False)
+        monkeypatch.setenv("HTTPS_PROXY", proxy.url.replace("https://", "http://user:p%40ss@"))
+        assert "still runs" in run_command(None, "backup", "restore", *arguments, expected_code=1)
+        assert (probe_bytes := proxy.uploaded_bytes) > 0
+        run_command(None, "backup", "restore", *arguments, "--seal-running")
+        assert proxy.uploaded_bytes > probe_bytes
+    monkeypatch.delenv("HTTPS_PROXY")
+    assert get_status_code(cluster, cluster.admin_kit) == 503
 
 
 def test_restore_that_fails_leaves_the_running_servers_unsealed(cluster, tmp_path, monkeypatch):

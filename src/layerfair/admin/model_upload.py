@@ -9,6 +9,7 @@ from typing import Any
 
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
+from layerfair.client.transport import Confirmation, read_confirmation
 from layerfair.errors import InvalidModelError
 from layerfair.protocol.models import OPTIONS_HEADER, OPTIONS_SIZE_HEADER
 from layerfair.tensors.model_file import map_checkpoint, write_model
@@ -30,7 +31,8 @@ def upload_model(
     with tempfile.TemporaryDirectory() as directory, session.start_action() as request_id:
         path = _prepare_file(path, Path(directory, "model.safetensors"))
         attempt = partial(_send_file, f"{route}?request_id={request_id}", path, options)
-        return session.transport.execute(f"PUT {route}", attempt, timeout=None)
+        confirmation = session.transport.execute(f"PUT {route}", attempt, timeout=None)
+        return session.transport.confirm_change(f"PUT {route}", confirmation)
 
 
 def _prepare_file(path: Path | None, temporary_path: Path) -> Path:
@@ -47,7 +49,7 @@ def _prepare_file(path: Path | None, temporary_path: Path) -> Path:
     return path
 
 
-def _send_file(target: str, path: Path, options: Mapping[str, object], call: Call) -> Any:
+def _send_file(target: str, path: Path, options: Mapping[str, object], call: Call) -> Confirmation:
     text = json.dumps(options)
     # Proxies limit a header to about 8 KB, and servers before 0.6.0 accept only the header.
     encoded_options = text.encode() if len(text) > _MAX_HEADER_BYTES else b""
@@ -67,4 +69,4 @@ def _send_file(target: str, path: Path, options: Mapping[str, object], call: Cal
     with call.open_response(
         "PUT", target, headers, iterate_blocks(), _STALL_TIMEOUT_SECONDS
     ) as connection:
-        return connection.read_json()
+        return read_confirmation(connection)

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Container
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair.admin.kit_record import read_record
@@ -10,6 +11,7 @@ from layerfair.admin.successor import list_old_urls
 from layerfair.admin_actions.audit import AuditEntry
 from layerfair.backup.manifest import Manifest
 from layerfair.backup.seal_order import SealOrder, SealResult, open_seal_session, send_seal_order
+from layerfair.client.connection import select_proxy
 from layerfair.cluster.probes import find_running_server
 from layerfair.cluster.provisioning import Deployment
 from layerfair.errors import ConfigurationError
@@ -49,10 +51,15 @@ def seal_reachable_servers(
     The new servers seal it.
     """
 
+    proxies = {url: select_proxy(urlsplit(url)) for url in order.old_urls}
+
     async def send_to_all() -> list[SealResult | None]:
         async with open_seal_session(ca_path, revoked_serials) as session:
             return await gather_or_cancel(
-                send_seal_order(session, url, order) for url in order.old_urls
+                send_seal_order(
+                    session, url, order, proxy.geturl() if (proxy := proxies[url]) else None
+                )
+                for url in order.old_urls
             )
 
     results = zip(order.old_urls, asyncio.run(send_to_all()), strict=True)

@@ -106,12 +106,14 @@ def open_seal_session(ca_path: Path, refused_serials: Container[int] = ()) -> ai
 
 
 async def send_seal_order(
-    session: aiohttp.ClientSession, url: str, order: SealOrder
+    session: aiohttp.ClientSession, url: str, order: SealOrder, proxy_url: str | None = None
 ) -> SealResult | None:
     """Return None if `url` gives no valid answer, such as a server without a majority."""
     try:
         body = encode_json(order)
-        async with session.put(url + SEAL_PATH, data=body, allow_redirects=False) as response:
+        async with session.put(
+            url + SEAL_PATH, data=body, allow_redirects=False, proxy=proxy_url
+        ) as response:
             if response.status == 401:  # Every release answers an unknown route this way.
                 raise SealUnsupportedError(
                     f"{url} runs a release before 0.5, which cannot be sealed, and still accepts "

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from os import PathLike
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 from layerfair.client.call import Call, DeadlineExceededError
@@ -40,6 +40,17 @@ _STATE_LOCK_SECONDS = 0.2
 def quote_path_segment(text: str) -> str:
     """Percent-encode a member ID or an update ID for use in a path."""
     return quote(text, safe="")
+
+
+class Confirmation(NamedTuple):
+    is_saved: bool
+    status: int
+    document: Any
+
+
+def read_confirmation(reply: Connection) -> Confirmation:
+    response = reply.response
+    return Confirmation(SAVED_HEADER in response.headers, response.status, reply.read_json())
 
 
 class Transport:
@@ -190,24 +201,26 @@ class Transport:
 
     def request_change(self, method: str, path: str, body: Any, query: Mapping[str, Any]) -> Any:
         """Like `request_json`, but do not take a proxy's own response for a server's."""
+        return self.confirm_change(
+            f"{method} {path}",
+            self._send_request(read_confirmation, method, path, body, query, None),
+        )
 
-        def read_confirmation(reply: Connection) -> tuple[bool, int, Any]:
-            return SAVED_HEADER in reply.response.headers, reply.response.status, reply.read_json()
+    def confirm_change(self, description: str, confirmation: Confirmation) -> Any:
+        """Return the document of an administrative change, or raise if a proxy has sent it."""
 
         def is_header_sent(reply: Connection) -> bool:
             reply.read_json("settings")
             return SAVED_HEADER in reply.response.headers
 
-        is_saved, status, document = self._send_request(
-            read_confirmation, method, path, body, query, None
-        )
+        is_saved, status, document = confirmation
         # Servers before 0.6.0 never send the header. The change may have replaced this credential.
         with suppress(AuthenticationError):
             if not is_saved and self._send_request(
                 is_header_sent, "GET", "/v1/admin/settings", None, None, None
             ):
                 raise ProxyError(
-                    f"a proxy responded to {method} {path} in place of layerfair with HTTP "
+                    f"a proxy responded to {description} in place of layerfair with HTTP "
                     f"{status}; `layerfair audit` shows whether the change was applied",
                     status,
                 )

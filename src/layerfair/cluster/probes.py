@@ -4,18 +4,17 @@ import ssl
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from http.client import HTTPException, HTTPSConnection
+from http.client import HTTPException
 from pathlib import Path
-from urllib.parse import urlsplit
+
+from layerfair.client.connection import create_http_connection
 
 _PROBE_TIMEOUT_SECONDS = 10.0
 
 
 def _probe_server(url: str, ca_path: Path, is_readiness_required: bool) -> bool:
     context = ssl.create_default_context(cafile=ca_path)
-    connection = HTTPSConnection(
-        urlsplit(url).netloc, timeout=_PROBE_TIMEOUT_SECONDS, context=context
-    )
+    connection = create_http_connection(url, context, _PROBE_TIMEOUT_SECONDS)
     with closing(connection):
         try:
             connection.connect()
@@ -24,7 +23,9 @@ def _probe_server(url: str, ca_path: Path, is_readiness_required: bool) -> bool:
             connection.request("GET", "/readyz")
             return connection.getresponse().status == 200
         except TimeoutError:  # The kernel accepts connections for a paused or hung server.
-            return connection.sock is not None and not is_readiness_required
+            # Only the TLS handshake detaches the socket, which follows a proxy's tunnel.
+            is_accepted = connection.sock is not None and connection.sock.fileno() == -1
+            return is_accepted and not is_readiness_required
         except (OSError, HTTPException):
             return False
 
