@@ -72,6 +72,7 @@ is_server_response() {
       grep -qi '^Layerfair-Saved:' "$headers" || [[ $server_status != *'"deployment_id":'* ]]
       ;;
     200:/v1/updates/*) grep -q "\"update_id\": *\"${1##*/}\"" "$response" ;;
+    200:/v1/attachments) grep -q '"attachments":' "$response" ;;
     200:/v1/status) grep -q '"published_version":' "$response" ;;
     200:*/model | 200:/v1/release) grep -qi '^Layerfair-Digest:' "$headers" ;;
     4??:*) grep -q "\"status\": *$2, *\"code\":" "$response" ;;
@@ -181,13 +182,26 @@ run_program() {
     LC_ALL=C sed "s/^[^{]*{/{\"digest\":\"$digest\",/" > "$work_directory/$1.json"
 }
 
+# list_attachments [VERSION] prints the name and digest of each file of that version, or the latest.
+list_attachments() {
+  tr -d ' \r\n' < "$work_directory/attachments.json" | tr '{' '\n' | awk -F '[":,}]+' -v version="${1-}" '
+    { split("", field); for (i = 2; i < NF; i += 2) field[$i] = $(i + 1) }
+    field["name"] != "" && (version == "" || field["first_version"] <= version + 0) {
+      digests[field["name"]] = field["digest"]
+    }
+    END { for (name in digests) if (digests[name] != "null") print name, digests[name] }'
+}
+
 # Evaluate the candidate that awaits this member, if any, and the release that it would replace.
 compare_candidate() {
-  local pending number name path status
+  local pending number name path status changed
   read_status
   pending=$(grep -o '"pending_candidate":{[^}]*}' "$response") || return 0
   number=$(sed -E 's/.*"number":([0-9]+).*/\1/' <<< "$pending")
   echo null > "$work_directory/release.json"
+  status=$(send_request /v1/attachments) # Servers before 0.5.0 have no attachments.
+  [[ $status == 200 || $status == 404 ]] || { echo "$(cat "$response")" >&2; exit 1; }
+  mv "$response" "$work_directory/attachments.json"
   for name in candidate release; do
     path=/v1/candidates/$number/model
     if [[ $name == release ]]; then
@@ -197,6 +211,9 @@ compare_candidate() {
     status=$(send_request "$path")
     # Anything else means that the candidate has been decided meanwhile.
     [[ $status == 200 && $pending == *"$(get_header Layerfair-Digest)"* ]] || return 0
+    changed=$(list_attachments "$(get_header Layerfair-Version)" | grep -vxFf <(list_attachments)) &&
+      { echo "no comparison: the $name needs rows that are prepared with another ${changed%% *}." \
+        "Comparisons resume once the operator has released a later version" >&2; return 0; }
     save_model
     LAYERFAIR_EVALUATE_ONLY=1 run_program "$name"
   done

@@ -6,7 +6,7 @@
   Unrequested columns could only rule the point out, and one decisive cell never sufficed. A last row was a footer by its empty cells alone, also those that most rows lack.
 - **Fix:** An unrequested column with a number such as `12.75`, which is no time or date, shows the point. One decisive cell suffices if no ambiguous one ends in 0, since the writer then
   omits trailing zeros. An unlabelled footer needs a number that is the largest of its column, its mean or the row count. Columns that are nearly always empty do not count.
-- **Result:** 5 and 3 of those tables are still refused, and none of the 5,500 is misread. 273 that 0.5.0 refused are read.
+- **Result:** 5 and 3 of those tables are still refused, and none of the 5,500 is misread. 272 that 0.5.0 refused are read.
 - **Cost:** An unlabelled last row with another statistic within its column's range, such as a median, counts as a record, as in 0.5.0.
 - **Remaining:** A column in which every number has the form `1.085`, in a table that shows no mark, needs `--decimal`: 0.5.0 guessed. A row such as `Opening balance` with
   mostly empty cells is refused on purpose. A record that has only a name cannot be told from a note: `test_record_that_has_only_a_name_is_read` is expected to fail.

@@ -5,6 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from safetensors.numpy import load_file
 from support.cluster import restart_server, start_cluster, wait_until
 from support.commands import run_command
@@ -74,3 +75,31 @@ def test_the_curl_member_refuses_an_older_or_reused_release_number(tmp_path):
             assert (result.returncode, path.read_bytes() == content) == (1, True)
             assert f"the server offers release {number}" in result.stderr
             release_next_version(2 + number)
+
+
+@pytest.mark.parametrize("changed_name", ["scales.json", "LICENSE"])
+def test_the_curl_member_compares_no_release_with_other_preprocessing(tmp_path, changed_name):
+    def attach_file(name, content):
+        (path := tmp_path / name).write_text(content)
+        run_command(cluster.admin_kit, "attachment", "add", path)
+
+    def run_until_comparison():
+        command = [CURL_DIRECTORY / "member.sh", kit_directory, *training_command]
+        result = subprocess.run(command, capture_output=True, text=True, check=True)
+        client.fetch_model(json.loads(result.stdout)["round_number"] - 1, timeout=60)
+        return (
+            "skipped" if "another scales.json" in result.stderr else client.get_candidate_report(1)
+        )
+
+    training_command = [sys.executable, CURL_DIRECTORY / "train.py"]
+    subprocess.run([*training_command, path := tmp_path / "linear.safetensors"], check=True)
+    settings = {"member_count": 1, "round_seconds": 0.1, "release_interval": 2}
+    with (
+        start_cluster(tmp_path / "cluster", load_file(path), **settings) as cluster,
+        Client(kit_directory := cluster.member_kits["member-001"]) as client,
+    ):
+        attach_file("scales.json", "first")
+        run_command(cluster.admin_kit, "model", "release", 0)
+        attach_file(changed_name, "second")
+        outcome = wait_until(run_until_comparison)
+    assert outcome == "skipped" if changed_name == "scales.json" else outcome["own_result"]

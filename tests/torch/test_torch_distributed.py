@@ -30,6 +30,12 @@ for model in sharded_models:
 with pytest.raises(LayerfairError, match="does not match the published model"):
     next(adapter.iterate_rounds(kit, nn.Linear(2, 2), evaluate, distributed=True))
 
+def add_noise(update):
+    raise ZeroDivisionError("no noise")
+
+with pytest.raises(LayerfairError if rank else ZeroDivisionError, match="no noise"):
+    adapter.run_member(kit, create_model(), train, evaluate, distributed=True, add_noise=add_noise)
+
 reference, uploads = Reference(create_model()), capture_uploads(pytest.MonkeyPatch())
 reference.train_epoch(torch.optim.Adam(reference.model.parameters()))
 model = nn.parallel.DistributedDataParallel(create_model(), gradient_as_bucket_view=True)

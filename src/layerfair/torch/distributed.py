@@ -35,6 +35,7 @@ class DistributedModel(TorchModel):
         super().__init__(state, evaluate)
         self._settings = settings
         self._received_arrays: Arrays = {}
+        self._is_evaluating = False
         self.is_sender = distributed.get_rank() == 0
         self._group = distributed.new_group(backend="gloo", timeout=_COMMAND_TIMEOUT)
 
@@ -45,8 +46,10 @@ class DistributedModel(TorchModel):
                 for version in run_loop(self):
                     self._send_command("train", version)
                     yield version
-            except LayerfairError as error:
-                self._send_command("fail", str(error))
+            except Exception as error:
+                # After an error in `evaluate`, the other ranks may have failed too, or be in it.
+                if isinstance(error, LayerfairError) or not self._is_evaluating:
+                    self._send_command("fail", str(error) or repr(error))
                 raise
             self._send_command("stop")
         else:
@@ -68,6 +71,12 @@ class DistributedModel(TorchModel):
             "evaluate_other", dict(model.published_weights), local_weights, get_requested_metric()
         )
         return super().evaluate_other_weights(model, local_weights)
+
+    def call_evaluate(self) -> Evaluation:
+        self._is_evaluating = True
+        evaluation = super().call_evaluate()
+        self._is_evaluating = False
+        return evaluation
 
     def get_base_arrays(self) -> Arrays:
         return super().get_base_arrays() if self.is_sender else self._received_arrays
