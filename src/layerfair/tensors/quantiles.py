@@ -38,7 +38,7 @@ def compute_quantiles(array: NDArray[Any]) -> NDArray[Any]:
     medians = columns[middle_indexes]
     counts = np.array([(columns == median).sum(axis=0) for median in medians])
     is_exact = (counts >= MIN_BIN_SIZE) & (medians == np.trunc(medians))
-    for index in np.flatnonzero(is_exact.any(axis=0)):
+    for index in np.flatnonzero(is_exact.any(axis=0)).tolist():
         is_repeated = is_exact[:, index]
         is_exact[is_repeated, index] = detector.find_codes(index, medians[is_repeated, index])
     means = np.array([_compute_finite_mean(columns[indexes]) for indexes in bins])
@@ -78,7 +78,7 @@ def _insert_rare_values(
     """
     values, replacements = quantiles.astype(np.float64), []
     copy_counts = (values[:, None] == values).sum(axis=0)
-    for column in np.flatnonzero(copy_counts.max(axis=0) >= 4):
+    for column in np.flatnonzero(copy_counts.max(axis=0) >= 4).tolist():
         mode = values[copy_counts[:, column].argmax(), column]
         indexes = np.flatnonzero(values[:, column] == mode)
         rare_values = _list_rare_values(
