@@ -11,6 +11,7 @@ from collections.abc import AsyncGenerator
 from typing import Any
 
 import aiohttp
+from pydantic_core import from_json, to_json
 
 from layerfair._support.sockets import enable_keepalive, limit_acknowledgement_time
 from layerfair._support.timeouts import timeout_unless_overloaded
@@ -76,7 +77,7 @@ class EtcdGateway:
             raise UnavailableError(f"etcd at {self.url} is unreachable: {error}") from error
         if response.status != 200:
             raise _describe_refusal(self.url, path, content)
-        reply: Json = json.loads(content)
+        reply: Json = from_json(content, cache_strings="keys")
         return reply
 
     async def read_status(self) -> Json:
@@ -127,5 +128,7 @@ class EtcdGateway:
             )
             self._session = aiohttp.ClientSession(connector=connector)
         return self._session.post(
-            f"{self.url}/v3/{path}", json=body, timeout=aiohttp.ClientTimeout(total=None)
+            f"{self.url}/v3/{path}",
+            data=aiohttp.BytesPayload(to_json(body), content_type="application/json"),
+            timeout=aiohttp.ClientTimeout(total=None),
         )

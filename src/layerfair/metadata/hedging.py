@@ -11,16 +11,20 @@ from layerfair.errors import UnavailableError
 _DELAY_FACTOR = 3
 _MAX_ADAPTIVE_DELAY_SECONDS = 0.5
 _SMOOTHING_WEIGHT = 0.2
+# In a race, all servers are asked at once. The first race only opens the connections.
+_FIRST_RACE_NUMBERS = (8, 16, 32)
+_CALLS_PER_RACE = 64
 
 
 class HedgedRequests:
-    """Prefers the servers that answered the previous request."""
+    """Prefers the servers that answered first when it last asked all, such as the nearest ones."""
 
     def __init__(self, server_indexes: list[int], required_count: int) -> None:
         self.server_indexes = server_indexes
         """In the order of preference."""
         self._required_count = required_count
         self._mean_seconds = 0.0
+        self._call_count = 0
         self._surplus_requests: set[asyncio.Task[object]] = set()
 
     async def wait_for_replies(
@@ -44,7 +48,10 @@ class HedgedRequests:
             await asyncio.sleep(started_at + delay - time.monotonic())
 
         timer: asyncio.Task[object] = asyncio.create_task(wait_for_timer())
-        requests = [asyncio.create_task(send_request(i)) for i in indexes[:required_count]]
+        self._call_count += 1
+        is_race = self._call_count in _FIRST_RACE_NUMBERS or not self._call_count % _CALLS_PER_RACE
+        first_indexes = indexes if is_race else indexes[:required_count]
+        requests = [asyncio.create_task(send_request(i)) for i in first_indexes]
         pending: set[asyncio.Task[object]] = {timer, *requests}
         try:
             while True:
@@ -61,7 +68,10 @@ class HedgedRequests:
                     if not isinstance(error, UnavailableError):
                         raise error
                 if len(errors) - len(failures) >= required_count:
-                    self.server_indexes = sorted(indexes, key=lambda i: bool(errors.get(i, True)))
+                    if len(requests) > required_count:
+                        self.server_indexes = sorted(
+                            indexes, key=lambda i: bool(errors.get(i, True))
+                        )
                     seconds = time.monotonic() - started_at
                     self._mean_seconds += _SMOOTHING_WEIGHT * (seconds - self._mean_seconds)
                     for request in pending - {timer}:
