@@ -35,3 +35,17 @@ async def test_hedge_delay_follows_the_duration_of_recent_calls():
             asked_indexes = []
             await requests.wait_for_replies(send_request, lambda: asyncio.sleep(0))
     requests.close()
+
+
+async def test_nearest_server_is_preferred_although_no_request_is_hedged():
+    async def send_request(index):
+        asked_indexes.append(index)
+        for _ in range(20 * (2 - index)):
+            await asyncio.sleep(0)
+
+    requests, asked_indexes = HedgedRequests([0, 1, 2], 1), []
+    for _ in range(50):
+        await requests.wait_for_replies(send_request, asyncio.Event().wait)
+    requests.close()
+    assert asked_indexes[0] == 0
+    assert asked_indexes[-10:] == [2] * 10

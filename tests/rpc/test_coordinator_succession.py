@@ -1,23 +1,26 @@
-"""When a coordinator without the metadata resigns."""
+"""When a coordinator without the metadata, or with a stalled disk, resigns."""
 
 from dataclasses import replace
 
 import pytest
 
+from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import ServerHealth
 from layerfair.rpc.roles import assign_roles
 from layerfair.rpc.succession import CoordinatorSuccession
 from layerfair.rpc.timing import HEARTBEAT_SECONDS
 
 TERM = 7
+NO_CONTACT = ServerHealth(has_metadata_contact=False)
+FAILING_DISK = ServerHealth(problems=(ServerProblem(code="disk_failing", detail="slow"),))
 
 
-def list_claims(outages):
-    """`outages` has each server's start and end of the time in which it reports no contact."""
+def list_claims(outages, defective=NO_CONTACT):
+    """`outages` has each server's start and end of the time in which it reports `defective`."""
     succession, claims = CoordinatorSuccession(), []
     for now in (step * HEARTBEAT_SECONDS for step in range(40)):
         reports = {
-            index: ServerHealth(has_metadata_contact=not start <= now < stop)
+            index: defective if start <= now < stop else ServerHealth()
             for index, (start, stop) in enumerate(outages)
         }
         for index, report in list(reports.items()):
@@ -32,5 +35,7 @@ def test_coordinator_keeps_its_role_through_a_common_outage(outages):
     assert set(list_claims(outages)) == {TERM}
 
 
-def test_coordinator_resigns_if_only_it_lacks_the_metadata():
-    assert list_claims([(0, 60), (0, 0), (0, 0)]).index(0) * HEARTBEAT_SECONDS <= 4
+@pytest.mark.parametrize("defective", [NO_CONTACT, FAILING_DISK])
+def test_coordinator_resigns_only_if_its_own_defect_lasts(defective):
+    assert set(list_claims([(0, 3), (0, 0), (0, 0)], defective)) == {TERM}
+    assert list_claims([(0, 60), (0, 0), (0, 0)], defective).index(0) * HEARTBEAT_SECONDS <= 4

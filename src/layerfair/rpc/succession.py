@@ -43,13 +43,19 @@ class CoordinatorSuccession:
         duration = self._ineligibility.measure_duration(not roles.can_coordinate, now)
         peer_terms = [reports[index].claimed_term for index in reports if index != own_index]
         own = reports[own_index]
-        # The servers' probes notice the start and the end of a common outage seconds apart.
-        may_be_common = (
-            (own.is_metadata_slow or not own.has_metadata_contact)
+        # The servers' probes notice the start and the end of a common metadata outage seconds
+        # apart, and bulk writes can stall a healthy disk for as long.
+        may_be_transient = (
+            (
+                own.is_metadata_slow
+                or not own.has_metadata_contact
+                or own.has_problem("disk_failing")
+            )
             and roles.participant_indexes
-            and not (roles.has_stalled_links or own.etcd_blocked_indexes)
+            and not roles.has_stalled_links
+            and set(own.etcd_blocked_indexes) <= set(own.down_indexes)
         )
-        timeout = extend_timeout(NO_PROGRESS_SECONDS if may_be_common else SETTLING_SECONDS)
+        timeout = extend_timeout(NO_PROGRESS_SECONDS if may_be_transient else SETTLING_SECONDS)
         return replace(
             own,
             claimed_term=own_term if duration < timeout else 0,
