@@ -105,6 +105,17 @@ def replace_bbr_on_short_path(connection: socket.socket) -> None:
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
+def use_bbr_on_long_path(connection: socket.socket) -> None:
+    """Use BBR, where the system allows it, unless the round trip is short.
+
+    After every pause CUBIC restarts its slow start, which costs a burst of 200 KB four more round
+    trips. BBR keeps its window. See journal/close-path.md.
+    """
+    if any(rtt >= _MAX_LOCAL_RTT_MICROSECONDS for rtt in _read_tcp_info(connection, _TCPI_MIN_RTT)):
+        with suppress(OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+
+
 def _read_tcp_info(connection: socket.socket, fields: struct.Struct) -> tuple[int, ...]:
     """Return nothing if the platform lacks `fields`, or the socket is closed."""
     if sys.platform == "linux":

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from layerfair.metadata import MetadataStore, Range, Snapshot
 from layerfair.rounds import keys
-from layerfair.rounds.members import read_revoked_ids
+from layerfair.rounds.members import get_revoked_ids, read_revoked_ids
 from layerfair.rounds.records import (
     OpenRound,
     Published,
@@ -28,6 +28,10 @@ def _list_count_ranges(round_number: int, version: int) -> list[Range]:
         keys.build_range(keys.ADMISSIONS, round_number, count_only=True),
         keys.build_range(keys.EVALUATIONS, version, count_only=True),
     ]
+
+
+def _list_revocation_ranges(round_number: int) -> tuple[Range, Range]:
+    return keys.build_range(keys.MEMBERS), keys.build_range(keys.ADMISSIONS, round_number)
 
 
 @dataclass
@@ -61,7 +65,11 @@ class RoundStateReader:
             counts = await metadata.read(admissions, evaluations)
         if update_count := counts.count(admissions.key):
             revision = get_revision(snapshot, keys.AUDIT_COUNT)
-            update_count -= min(update_count, await self._count_revoked_updates(number, revision))
+            has_records = set(_list_revocation_ranges(number)).issubset(other_ranges)
+            revoked_count = await self._count_revoked_updates(
+                number, revision, snapshot if has_records else None
+            )
+            update_count -= min(update_count, revoked_count)
         evaluation_count = counts.count(evaluations.key)
         # The counts are compared first, because they are far cheaper to read than the member IDs.
         have_participants_evaluated = (
@@ -87,25 +95,36 @@ class RoundStateReader:
         )
         return state, snapshot
 
-    async def _count_revoked_updates(self, round_number: int, audit_revision: int) -> int:
-        """Only a re-enrolled member can change the result while the arguments stay the same."""
+    async def _count_revoked_updates(
+        self, round_number: int, audit_revision: int, records: Snapshot | None
+    ) -> int:
+        """Only a re-enrolled member can change the result while the two numbers stay the same.
+
+        `records` is a snapshot of `_list_revocation_ranges`, which saves two reads.
+        """
         async with self.scan_lock:
             inputs, count, replaceable_keys = self._revoked_admissions
             if inputs != (round_number, audit_revision):
-                await self._read_revoked_admissions(round_number, audit_revision)
+                await self._read_revoked_admissions(round_number, audit_revision, records)
                 _, count, replaceable_keys = self._revoked_admissions
         if replaceable_keys:
             snapshot = await self.metadata.read(*replaceable_keys)
             count += sum(u.is_revoked for u in list_records(snapshot, keys.ADMISSIONS, Update))
         return count
 
-    async def _read_revoked_admissions(self, round_number: int, audit_revision: int) -> None:
+    async def _read_revoked_admissions(
+        self, round_number: int, audit_revision: int, records: Snapshot | None
+    ) -> None:
         cached_revision, revoked_ids = self._revoked_ids
         if cached_revision != audit_revision:
-            revoked_ids = await read_revoked_ids(self.metadata)
+            revoked_ids = (
+                get_revoked_ids(records) if records else await read_revoked_ids(self.metadata)
+            )
             self._revoked_ids = audit_revision, revoked_ids
         admissions = keys.build_range(keys.ADMISSIONS, round_number)
-        updates = list_records(await self.metadata.read(admissions), admissions.key, Update)
+        updates = list_records(
+            records or await self.metadata.read(admissions), admissions.key, Update
+        )
         count = sum(update.member_id in revoked_ids for update in updates)
         replaceable_keys = tuple(
             keys.build_key(keys.ADMISSIONS, round_number, update.member_id)
