@@ -12,7 +12,8 @@ from support.raw_api import RawApi, connect_members
 
 from layerfair.metadata import Transaction
 from layerfair.rpc import PeerTable, ServerHealth
-from layerfair.storage.large_values import MAX_VALUE_BYTES, LargeValueStore
+from layerfair.storage.catalog import declare_intent
+from layerfair.storage.large_values import MAX_VALUE_BYTES, LargeValueStore, create_value_id
 from layerfair.storage.network import open_shard_network
 from layerfair.supervisor.stores import open_metadata_store
 
@@ -91,3 +92,33 @@ def test_many_medium_values_fit_one_transaction(cluster):
     wait_until(
         lambda: not any(b"medium/" in e.value for e in read_metadata(cluster).list("value-"))
     )
+
+
+def test_spare_id_saves_a_commit_and_is_written_at_most_once(cluster):
+    value = random.Random(0).randbytes(MAX_VALUE_BYTES).hex().encode()
+    used_id, unused_id = create_value_id(), create_value_id()
+
+    async def commit_values(store):
+        commit, transactions = store.backend.commit, []
+
+        async def record_commit(transaction):
+            transactions.append(transaction)
+            return await commit(transaction)
+
+        async with declare_intent(store, spare_ids=(unused_id,)) as intent:
+            assert await intent.commit(store, Transaction(puts={"spare/small": b"1"}))
+        async with declare_intent(store, spare_ids=(used_id,)) as intent:
+            store.backend.commit = record_commit
+            assert await intent.commit(store, Transaction(puts={"spare/large": value}))
+            assert len(transactions) == 1
+            assert not await intent.commit(store, Transaction(puts={"spare/large": value[::-1]}))
+
+    async def read_value(store):
+        return (await store.read("spare/large")).get("spare/large").value
+
+    use_store(cluster, commit_values)
+    assert use_store(cluster, read_value) == value
+    assert f"object/{used_id}" in list_value_objects(cluster)
+    assert f"object/{unused_id}" not in list_value_objects(cluster)
+    intent_keys = {entry.key for entry in read_metadata(cluster).list("intent/")}
+    assert intent_keys.isdisjoint({f"intent/{used_id}", f"intent/{unused_id}"})

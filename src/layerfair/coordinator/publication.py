@@ -44,6 +44,7 @@ from layerfair.rounds.records import (
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.transitions import publish_round
 from layerfair.storage.catalog import Intent, declare_intent
+from layerfair.storage.large_values import create_value_id
 from layerfair.storage.layout import ObjectReference, StoredModel, create_reference
 from layerfair.storage.writer import create_memory_source, write_object
 
@@ -83,7 +84,8 @@ async def publish_closed_round(
         result.set_result(await _compute_round(term, lookup, job, state, inputs))
 
     async def store_round() -> None:
-        async with declare_intent(term.metadata, model, step, direction, checkpoint) as intent:
+        references, spare_ids = (model, step, direction, checkpoint), (create_value_id(),)
+        async with declare_intent(term.metadata, *references, spare_ids=spare_ids) as intent:
             await _store_round(term, job, state, state_snapshot, await result, intent)
 
     # After a failed stage, the next attempt does not wait for the intent's abort.

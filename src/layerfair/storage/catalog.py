@@ -43,10 +43,13 @@ class Intent:
     references: tuple[ObjectReference, ...]
     revision: int
     is_consumed: bool = False
+    spare_ids: tuple[str, ...] = ()
+    """Declared IDs that get an object record only from a writer that uses them."""
 
     @property
     def keys(self) -> list[str]:
-        return [INTENT_PREFIX + reference.object_id for reference in self.references]
+        object_ids = (*(reference.object_id for reference in self.references), *self.spare_ids)
+        return [INTENT_PREFIX + object_id for object_id in object_ids]
 
     def extend(self, transaction: Transaction) -> Transaction:
         """Add the comparisons and writes that replace this intent by object records."""
@@ -79,14 +82,14 @@ class Intent:
 
 @asynccontextmanager
 async def declare_intent(
-    store: MetadataStore, *references: ObjectReference
+    store: MetadataStore, *references: ObjectReference, spare_ids: tuple[str, ...] = ()
 ) -> AsyncIterator[Intent]:
     """Record an intent, and abort it on exit unless it was consumed.
 
     Aborting is safe when the outcome of a commit is unknown: either that commit came first and
     the object records exist, or its comparison fails.
     """
-    intent = Intent(references, revision=0)
+    intent = Intent(references, revision=0, spare_ids=spare_ids)
     declaration = Transaction(dict.fromkeys(intent.keys, 0), dict.fromkeys(intent.keys, b""))
     if revision := await commit_with_retry(store, declaration):
         intent.revision = revision

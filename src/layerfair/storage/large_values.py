@@ -8,14 +8,16 @@ writes an owner record that names the key, and the object is reachable while tha
 import asyncio
 import json
 import zlib
+from collections import deque
 from collections.abc import Sequence
+from contextlib import nullcontext
 from dataclasses import replace
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.metadata import RECHECK_SECONDS, MetadataStore, Range, Snapshot, Transaction
 from layerfair.metadata.store import MAX_TRANSACTION_BYTES
-from layerfair.storage.catalog import declare_intent
+from layerfair.storage.catalog import INTENT_PREFIX, Intent, declare_intent, encode_object_records
 from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.layout import ObjectReference, create_reference
 from layerfair.storage.network import ShardNetwork
@@ -27,6 +29,8 @@ OWNER_PREFIX = "value-owner/"  # The key that points to an object, by object ID
 _POINTER_PREFIX = b"\0zlib-object-v1 "  # Every other value is text.
 # The rest of a transaction is for the pointers, their records and the checksums.
 _MAX_INLINE_BYTES = MAX_TRANSACTION_BYTES - (1 << 20)
+_VALUE_KIND = "value"
+_USED_ID_COUNT = 1024
 _MIN_OBJECT_BYTES = 8 * 1024
 _CACHED_VALUE_COUNT = 4
 _MAX_CACHE_BYTES = 32 << 20  # For further values, such as many models' lists of members.
@@ -47,6 +51,11 @@ def _select_large_keys(transaction: Transaction) -> list[str]:
     return selected
 
 
+def create_value_id() -> str:
+    """As a spare ID of the intent that a transaction consumes, it saves a large value's own."""
+    return create_reference(_VALUE_KIND, 0).object_id
+
+
 class LargeValueStore:
     """Implements `MetadataStore` for values of any size, on top of `backend`."""
 
@@ -55,6 +64,7 @@ class LargeValueStore:
         self._is_migrated = False
         self._network = network
         self._value_by_pointer: dict[bytes, bytes] = {}
+        self._used_ids: deque[str] = deque(maxlen=_USED_ID_COUNT)
         self._load_lock = asyncio.Lock()
 
     async def read(self, *ranges: Range | str) -> Snapshot:
@@ -68,15 +78,20 @@ class LargeValueStore:
         puts = dict(transaction.puts)
         if not (large_keys := _select_large_keys(transaction)):
             return await self.backend.commit(await self._request_checksums(transaction))
-        contents = {}
+        contents, undeclared = {}, []
         for key in large_keys:
             content = await asyncio.to_thread(zlib.compress, puts[key], 1)
-            reference = create_reference("value", len(content))
+            if spare_id := self._take_spare_id(transaction):
+                reference = ObjectReference(spare_id, len(content))
+                puts |= encode_object_records(reference)
+            else:
+                undeclared.append(reference := create_reference(_VALUE_KIND, len(content)))
             contents[reference] = content
             puts[key] = _POINTER_PREFIX + encode_json(reference)
             puts[OWNER_PREFIX + reference.object_id] = key.encode()
             self._cache_value(puts[key], transaction.puts[key])
-        async with declare_intent(self.backend, *contents) as intent:
+        declaration = declare_intent(self.backend, *undeclared) if undeclared else None
+        async with declaration or nullcontext(Intent((), revision=0)) as intent:
             await gather_or_cancel(
                 write_object(self._network, reference, create_memory_source(content))
                 for reference, content in contents.items()
@@ -103,6 +118,15 @@ class LargeValueStore:
 
     async def close(self) -> None:
         await self.backend.close()
+
+    def _take_spare_id(self, transaction: Transaction) -> str | None:
+        """Use each ID once, so that a retry does not rewrite the shards of a committed value."""
+        for key in transaction.expected_revisions.keys() & transaction.deletes:
+            object_id = key.removeprefix(INTENT_PREFIX)
+            if key.startswith(f"{INTENT_PREFIX}{_VALUE_KIND}-") and object_id not in self._used_ids:
+                self._used_ids.append(object_id)
+                return object_id
+        return None
 
     async def _request_checksums(self, transaction: Transaction) -> Transaction:
         """Add checksums unless a server of an earlier format may still have to read the values.
