@@ -60,3 +60,20 @@ def test_only_bbr_is_replaced_and_only_on_a_short_path(
     sockets.replace_bbr_on_short_path(connection)
     actual = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
     assert actual.rstrip(b"\0") == expected
+
+
+@pytest.mark.parametrize(("max_rtt_microseconds", "expected"), [(10**7, b"cubic"), (0, b"bbr")])
+def test_peers_use_bbr_only_when_connected_over_a_long_path(
+    connection, monkeypatch, max_rtt_microseconds, expected
+):
+    monkeypatch.setattr(sockets, "_MAX_LOCAL_RTT_MICROSECONDS", max_rtt_microseconds)
+    for name in (b"bbr", b"cubic", b"reno"):
+        set_option_or_skip(connection, socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+    with socket.socket() as unconnected:
+        names = [
+            sockets.configure_peer_socket(item)
+            .getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
+            .rstrip(b"\0")
+            for item in (connection, unconnected)
+        ]
+    assert names == [expected, b"cubic"]

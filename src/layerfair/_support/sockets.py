@@ -26,6 +26,7 @@ _TCPI_RTT = struct.Struct("68xI")
 _TCPI_RETRANSMITTED_AND_DUPLICATES = struct.Struct("100xI112xI")
 _TCPI_MIN_RTT = struct.Struct("148xI")
 _MAX_LOCAL_RTT_MICROSECONDS = 10_000
+_UNKNOWN_RTT = 2**32 - 1
 _SO_BUF_LOCK = 72  # Linux 5.15 and later.
 
 
@@ -52,10 +53,18 @@ def limit_unsent_bytes(connection: socket.socket) -> None:
 
 
 def configure_peer_socket(connection: socket.socket) -> socket.socket:
-    """Use CUBIC between servers. BBR paces each burst at the rate of the previous, slower ones."""
+    """Use CUBIC, or BBR if the socket is connected over a long path and the system allows it.
+
+    BBR paces each burst at the rate of the previous, slower ones. But after every pause CUBIC
+    restarts its slow start, which costs several round trips. See journal/close-path.md.
+    """
     limit_retransmission_timeout(connection)
-    with suppress(OSError):
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+    round_trips = _read_tcp_info(connection, _TCPI_MIN_RTT)
+    is_long_path = any(_MAX_LOCAL_RTT_MICROSECONDS <= rtt < _UNKNOWN_RTT for rtt in round_trips)
+    for name in (b"bbr", b"cubic") if is_long_path else (b"cubic",):
+        with suppress(OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+            break
     return connection
 
 
@@ -103,17 +112,6 @@ def replace_bbr_on_short_path(connection: socket.socket) -> None:
         with suppress(OSError):
             if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 3) == b"bbr":
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
-
-
-def use_bbr_on_long_path(connection: socket.socket) -> None:
-    """Use BBR, where the system allows it, unless the round trip is short.
-
-    After every pause CUBIC restarts its slow start, which costs a burst of 200 KB four more round
-    trips. BBR keeps its window. See journal/close-path.md.
-    """
-    if any(rtt >= _MAX_LOCAL_RTT_MICROSECONDS for rtt in _read_tcp_info(connection, _TCPI_MIN_RTT)):
-        with suppress(OSError):
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
 
 
 def _read_tcp_info(connection: socket.socket, fields: struct.Struct) -> tuple[int, ...]:
