@@ -46,7 +46,7 @@ class RecordingPool:
 @pytest.fixture
 async def prefetch(monkeypatch):
     """Return a fetcher and its pool, once the failure of server 4 has started a prefetch."""
-    monkeypatch.setattr(substitute_tiles, "_FETCH_TASK_BYTES", 1)
+    monkeypatch.setattr(substitute_tiles, "_MIN_TASK_BYTES", 1)
     table, pool = PeerTable(5), RecordingPool()
     for index in range(5):
         table.set_health(index, ServerHealth())
@@ -77,3 +77,18 @@ async def test_failed_prefetch_fails_only_a_pass_that_needs_the_row(prefetch):
     assert pool.fetch_counts.keys() == set(ROW_IDS[1:])
     with pytest.raises(UnavailableError, match="a source failed"):
         await fetcher.fetch_rows(ROW_IDS, SURVIVORS)
+
+
+@pytest.mark.parametrize(
+    ("round_trip_seconds", "task_seconds", "expected_mib"),
+    [(0.08, 0.3, 96), (0.08, 2.0, 12), (0.0, 0.01, 12)],
+)
+def test_tasks_grow_only_while_the_latency_bounds_their_rate(
+    round_trip_seconds, task_seconds, expected_mib
+):
+    table = PeerTable(5)
+    table.set_health(0, ServerHealth(round_trip_seconds=round_trip_seconds))
+    fetcher = SubstituteFetcher(SCHEMA, 0, table, None)
+    for _ in range(5):
+        fetcher._resize_tasks(fetcher._task_bytes, task_seconds)
+    assert fetcher._task_bytes == expected_mib << 20

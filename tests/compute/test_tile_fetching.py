@@ -1,5 +1,6 @@
 """The records that survivors transfer to replace failed servers' tiles."""
 
+import os
 import random
 from collections import Counter
 from dataclasses import dataclass, field
@@ -89,6 +90,22 @@ async def test_one_failure_reads_one_parity_record_for_each_lost_tile(tmp_path):
     await save_absent_tiles(worker, *holders, tile_indexes)
     is_parity = np.array(worker.network.fragment_indexes) >= LAYOUT.data_count
     assert is_parity.sum() == len(tile_indexes) > 0
+
+
+async def test_release_of_an_extra_shard_causes_no_fetch_in_a_later_pass(tmp_path):
+    reference = create_row_reference("update", SCHEMA, "int4")
+    worker = create_worker(tmp_path, reference, bytes(reference.size))
+    network, row_ids = worker.network, [reference.object_id]
+    extra_path = network.local.get_path(reference.object_id, 8)
+    os.link(network.stores[8].get_path(reference.object_id, 8), extra_path)
+    tile_indexes = assign_chunks(LAYOUT, tuple(range(8)))[0].substitute
+    await save_absent_tiles(worker, *await list_holders(worker, row_ids), tile_indexes)
+    network.local.delete_shard(reference.object_id, 8)
+    with TileLoader(worker, row_ids, tile_indexes) as loader:
+        for index in tile_indexes:
+            await loader.load_tile(index)
+    assert len(network.fragment_indexes) == len(tile_indexes) > 0
+    assert not network.transferred_stripes
 
 
 async def test_tiles_are_fetched_once_although_their_file_was_deleted(tmp_path, monkeypatch):

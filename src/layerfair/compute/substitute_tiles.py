@@ -5,23 +5,27 @@ This only saves time: `TileLoader` fetches whatever is absent. Measurements: jou
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cached_property
 
 from layerfair._support.concurrency import gather_or_cancel, sleep_until_tick
 from layerfair.compute.assignment import assign_chunks
-from layerfair.compute.row_objects import get_tile_layout, split_row_blocks
-from layerfair.compute.tile_fetching import list_holders, save_absent_tiles
+from layerfair.compute.row_objects import get_row_encoding, get_tile_layout
+from layerfair.compute.tile_fetching import MIN_BATCH_BYTES, list_holders, save_absent_tiles
 from layerfair.compute.worker import WorkerPool
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerTable
 from layerfair.rpc.timing import HEARTBEAT_SECONDS
 from layerfair.tensors import ModelSchema
+from layerfair.tensors.tiles import get_tiling
 
 # Running tasks cannot be cancelled, so they are short: those of a failed job delay the next job.
-_FETCH_TASK_BYTES = 12 << 20
+_BATCHES_PER_TASK = 4
+_MIN_TASK_BYTES = _BATCHES_PER_TASK * MIN_BATCH_BYTES
+_MAX_TASK_BYTES = 8 * _MIN_TASK_BYTES
+_ROUND_TRIPS_PER_TASK = 12
 # Passes are frequent when the close is near. At other times, the server may return before it.
 _PREFETCH_WINDOW_SECONDS = 30.0
 _PREFETCH_POLL_SECONDS = HEARTBEAT_SECONDS / 4
@@ -56,11 +60,7 @@ class SubstituteFetcher:
         self._substitutes = _Substitutes()
         self._watch: asyncio.Task[None] | None = None
         self._prefetch: asyncio.Task[None] | None = None
-
-    @cached_property
-    def _task_slots(self) -> asyncio.Semaphore:
-        """The pool's queue is first in, first out, so a stage's tasks wait for this many."""
-        return asyncio.Semaphore(self._pool.worker_count)
+        self._task_bytes = _MIN_TASK_BYTES
 
     async def fetch_rows(self, row_ids: Sequence[str], owner_indexes: tuple[int, ...]) -> None:
         """Return once these rows' tiles are saved. A prefetch continues with its other rows."""
@@ -123,18 +123,38 @@ class SubstituteFetcher:
             fetched_ids.intersection_update(row_ids)
         holders, unresponsive = await self._pool.run(list_holders, new_ids)
 
-        async def fetch_block(block: slice) -> None:
-            block_holders = {key: holders[key] for key in new_ids[block]}
-            async with self._task_slots:
-                await self._pool.run(save_absent_tiles, block_holders, unresponsive, tile_indexes)
-            fetched_ids.update(block_holders)
-            substitutes.prefetching_ids.difference_update(block_holders)
+        data_count, sizes = self._layout.data_count, get_tiling(self._schema).tile_sizes
+        fragment_count = data_count * len({index // data_count for index in tile_indexes})
+        pending_ids = deque(new_ids)
+
+        async def fetch_block() -> None:
+            block, byte_count, started_at = {}, 0, time.monotonic()
+            while pending_ids and byte_count < self._task_bytes:
+                row_id = pending_ids.popleft()
+                block[row_id] = holders[row_id]
+                byte_count += fragment_count * sizes[get_row_encoding(row_id) or "float32"]
+            batch_bytes = self._task_bytes // _BATCHES_PER_TASK
+            await self._pool.run(save_absent_tiles, block, unresponsive, tile_indexes, batch_bytes)
+            self._resize_tasks(byte_count, time.monotonic() - started_at)
+            fetched_ids.update(block)
+            substitutes.prefetching_ids.difference_update(block)
             substitutes.notify_waiters()
 
-        data_count = self._layout.data_count
-        fragment_count = data_count * len({index // data_count for index in tile_indexes})
-        blocks = split_row_blocks(self._schema, new_ids, _FETCH_TASK_BYTES // fragment_count + 1)
-        await gather_or_cancel(map(fetch_block, blocks))
+        async def fetch_pending() -> None:
+            while pending_ids:
+                await fetch_block()
+
+        # The pool's queue is first in, first out, so a stage's tasks wait for at most this many.
+        await gather_or_cancel(fetch_pending() for _ in range(self._pool.worker_count))
+
+    def _resize_tasks(self, byte_count: int, seconds: float) -> None:
+        """Make a task last for a fixed number of round trips, given the duration of the latest.
+
+        Tasks grow while the latency bounds their rate, and stop once a link or the CPU does.
+        """
+        round_trip_seconds = self._table.get_health(self._server_index).round_trip_seconds
+        size = byte_count * _ROUND_TRIPS_PER_TASK * round_trip_seconds / max(seconds, 1e-3)
+        self._task_bytes = max(_MIN_TASK_BYTES, int(min(size, 2 * byte_count, _MAX_TASK_BYTES)))
 
 
 def _cancel_task(task: asyncio.Task[None] | None) -> None:

@@ -27,8 +27,8 @@ from layerfair.storage.reader import FragmentRequest, Holders, ObjectReader, ope
 from layerfair.storage.shards import merge_ranges
 from layerfair.tensors.quantization import get_encoded_size
 
-# From all sources together. All workers fetch at once, and more overflows the network's queues.
-_BATCH_BYTES = 3 << 20
+# From all sources together. All workers fetch at once, and more overflows a local network's queues.
+MIN_BATCH_BYTES = 3 << 20
 # Most rows lack the same tiles, so their plans are cached.
 _PLAN_COUNT = 64
 _EMPTY_CODEC_HEADER = bytes(CODEC_HEADER_BYTES)
@@ -77,7 +77,11 @@ async def list_holders(worker: Worker, row_ids: Sequence[str]) -> tuple[Holders,
 
 
 async def save_absent_tiles(
-    worker: Worker, holders: Holders, unresponsive_servers: set[int], tile_indexes: Sequence[int]
+    worker: Worker,
+    holders: Holders,
+    unresponsive_servers: set[int],
+    tile_indexes: Sequence[int],
+    batch_bytes: int = MIN_BATCH_BYTES,
 ) -> None:
     """A worker task. Save these tiles of the rows in `holders`, unless the disk is too full."""
     layout, own_index, tiles_by_row = worker.layout, worker.network.server_index, {}
@@ -85,7 +89,9 @@ async def save_absent_tiles(
         worker, holders, len(_expand_to_stripes(layout, tile_indexes))
     )
     for row_id, pairs in holders.items():
-        local_shards = {shard for server, shard in pairs if server == own_index}
+        # An extra shard is deleted as soon as its home server has repaired it, so it is no source
+        # for later passes.
+        local_shards = {own_index} if (own_index, own_index) in pairs else set()
         absent = _list_absent_tiles(worker, row_id, local_shards, tile_indexes)
         # Decoding fetches whole stripes. Once two shards are lost, and while another could be, all
         # their tiles are saved, so that a further failure fetches no stripe again.
@@ -96,7 +102,9 @@ async def save_absent_tiles(
         tiles_by_row[row_id] = absent
     if can_save_tiles(worker, holders, len(tile_indexes)):
         reader = ObjectReader(worker.network, holders, unresponsive_servers)
-        await fetch_tiles(worker, reader, tiles_by_row, lambda *row: save_tiles(worker, *row))
+        await fetch_tiles(
+            worker, reader, tiles_by_row, lambda *row: save_tiles(worker, *row), batch_bytes
+        )
 
 
 def _expand_to_stripes(layout: Layout, tile_indexes: Sequence[int]) -> list[int]:
@@ -124,20 +132,21 @@ async def fetch_tiles(
     reader: ObjectReader,
     tiles_by_row: Mapping[str, Sequence[int]],
     receive_tiles: Callable[[str, dict[int, Buffer]], None],
+    batch_bytes: int = MIN_BATCH_BYTES,
 ) -> None:
     """Pass each row's tiles to `receive_tiles`, in one or more calls. Indexes must be ascending."""
     data_count, pending = worker.layout.data_count, deque[tuple[str, tuple[int, ...], int]]()
     for row_id, indexes in tiles_by_row.items():
         stripe_bytes = data_count * get_record_size(worker, row_id)
         # A row of format 1 is fetched as one range of bytes, which must have no long gap.
-        length = max(1, _BATCH_BYTES // stripe_bytes) if get_row_encoding(row_id) else 1
+        length = max(1, batch_bytes // stripe_bytes) if get_row_encoding(row_id) else 1
         for run, stripe_count in _split_stripes(tuple(indexes), data_count, length):
             pending.append((row_id, run, stripe_count * stripe_bytes))
 
     async def fetch_pending() -> None:
         while pending:
             batch = [pending.popleft()]
-            remaining_bytes = _BATCH_BYTES - batch[0][2]
+            remaining_bytes = batch_bytes - batch[0][2]
             while pending and (remaining_bytes := remaining_bytes - pending[0][2]) >= 0:
                 batch.append(pending.popleft())
             plans = [_plan_fetch(worker, row_id, indexes) for row_id, indexes, _ in batch]
