@@ -11,7 +11,12 @@ from layerfair._support.task_failures import TaskFailures
 from layerfair._support.text import format_count
 from layerfair.errors import UnavailableError
 from layerfair.metadata import RECHECK_SECONDS, MetadataStore, Range, Snapshot
-from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX, list_objects
+from layerfair.storage.catalog import (
+    INTENT_PREFIX,
+    OBJECT_PREFIX,
+    SCANNED_OBJECTS_PER_SECOND,
+    list_objects,
+)
 from layerfair.storage.codec import Buffer, compute_fragment_checksum
 from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.layout import ObjectReference
@@ -24,6 +29,8 @@ from layerfair.storage.shards import REPAIR_WRITER_PREFIX, ShardId, ShardWrite, 
 logger = logging.getLogger(__name__)
 _REPAIR_CONCURRENCY = 8
 _REPAIR_GROUP_SIZE = 64
+# Of the repair rate, while members wait for a round. Its stages may need a repair, so it is not 0.
+_PUBLISHING_RATE_SHARE = 0.1
 # A repair that failed waits this multiple of the time that it took.
 _REPAIR_BACKOFF_FACTOR = 10
 _MAX_REPAIR_BACKOFF_SECONDS = 20.0
@@ -298,6 +305,8 @@ class ShardMaintainer:
                 for shard_index in shard_indexes:
                     self._released_ids.add((object_id, shard_index))
                     await asyncio.to_thread(local.delete_shard, object_id, shard_index)
+        # Every server answers for all of these objects, until the last one is repaired.
+        await asyncio.sleep(len(extras) / SCANNED_OBJECTS_PER_SECOND)
 
     async def _rebuild_shard(
         self, reader: ObjectReader, reference: ObjectReference, shard_index: int
@@ -330,7 +339,9 @@ class ShardMaintainer:
             raise
 
     async def _throttle(self, byte_count: int) -> None:
-        now = time.monotonic()
+        now, table, rate = time.monotonic(), self.network.table, self.repair_bytes_per_second
+        if any(table.get_health(index).is_publishing for index in table.list_up()):
+            rate *= _PUBLISHING_RATE_SHARE
         start = max(now, self._throttled_until)
-        self._throttled_until = start + byte_count / self.repair_bytes_per_second
+        self._throttled_until = start + byte_count / rate
         await asyncio.sleep(start - now)
