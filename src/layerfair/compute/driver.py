@@ -7,7 +7,7 @@ import random
 import time
 import uuid
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from layerfair._support.concurrency import get_first_result
 from layerfair._support.serialization import decode_json, encode_json
@@ -19,6 +19,7 @@ from layerfair.compute import messages
 from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.job_order import JobEpoch
 from layerfair.compute.messages import StageFailure
+from layerfair.compute.round_servers import RoundServers
 from layerfair.compute.running_stages import detect_lost_stage
 from layerfair.compute.step_driver import solve_round
 from layerfair.errors import UnavailableError
@@ -90,29 +91,53 @@ class RoundJob:
     timeout_factor: int = 1
     job_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     timings: dict[str, float] = field(default_factory=dict)
+    round_servers: RoundServers = field(default_factory=RoundServers)
+    returned_indexes: tuple[int, ...] = ()
+    """The servers that returned during the round. They compute nothing, but build the model."""
 
     async def update_grams(
         self, row_ids: Sequence[str], bit_counts: Sequence[int], expected_row_count: int
     ) -> None:
         """Compute these rows of the Gram matrices of a round with `expected_row_count` rows."""
+        self._record_servers(row_ids)
         widths = plan_sketch_widths(self.grams.schema, bit_counts, expected_row_count)
         await self.grams.update_rows(self, row_ids, widths, expected_row_count)
 
     async def compute_step(
         self, plan: RoundPlan, row_ids: Sequence[str], bit_counts: Sequence[int]
     ) -> tuple[RoundOutcome, messages.StepDescription]:
+        self._record_servers(row_ids)
         return await solve_round(self, self.grams, plan, row_ids, bit_counts)
+
+    def _record_servers(self, row_ids: Sequence[str]) -> None:
+        schema = self.grams.schema
+        self.round_servers.record_job(schema, row_ids, self.server_indexes, self.owner_indexes)
+
+    def list_ineligible(self) -> list[int]:
+        """Return the servers for which this job should no longer wait."""
+        if not (roles := self.control.get_roles()).participant_indexes:
+            return []
+        eligible = self.round_servers.list_eligible(self.control.table, roles)
+        return [index for index in self.server_indexes if index not in eligible]
+
+    def list_assemblers(self) -> tuple[int, ...]:
+        """Return the servers that build the model. Omitting one moves no state."""
+        participants = set(self.control.get_roles().participant_indexes)
+        indexes = sorted(participants.intersection(self.server_indexes + self.returned_indexes))
+        has_majority = len(indexes) >= self.control.table.majority_count
+        return tuple(indexes) if has_majority else self.server_indexes
 
     async def store_model(
         self, base: StoredModel, step: messages.StepDescription, objects: messages.RoundObjects
     ) -> messages.AssembleResult:
         """Return the digests of the next model and its step once `objects` are durable."""
         server_count = self.control.table.server_count
+        job = replace(self, server_indexes=self.list_assemblers())
         placement = plan_placement(
-            self.server_indexes, server_count, {}, random.randrange(server_count)
+            job.server_indexes, server_count, {}, random.randrange(server_count)
         )
         request = messages.AssembleRequest(self.job_id, base, step, objects, placement)
-        results = set(await self.run_stage(messages.ASSEMBLE_PATH, request))
+        results = set(await job.run_stage(messages.ASSEMBLE_PATH, request))
         if len(results) != 1:
             raise UnavailableError(f"the servers assembled different models: {results}")
         if not is_durable(placement, server_count):
@@ -124,7 +149,7 @@ class RoundJob:
         body = encode_json(messages.JobRequest(self.job_id))
         calls = (
             self.control.request(index, messages.RELEASE_PATH, body, None, _RELEASE_TIMEOUT_SECONDS)
-            for index in self.server_indexes
+            for index in self.server_indexes + self.returned_indexes
         )
         releases = asyncio.gather(*calls, return_exceptions=True)
         _pending_releases.add(releases)
@@ -168,6 +193,7 @@ class RoundJob:
         )
         if errors:
             self.grams.session = None  # A server may have restarted.
+            self.round_servers.clear_record()
             raise StageError(path, self.control.server_index, errors | source_timeouts)
         stage = path.rpartition("/")[2]
         self.timings[stage] = self.timings.get(stage, 0.0) + time.monotonic() - started_at
@@ -175,16 +201,28 @@ class RoundJob:
 
 
 def create_job(
-    control: PeerClient, grams: GramMemory, term_revision: int, timeout_factor: int
+    control: PeerClient,
+    grams: GramMemory,
+    round_servers: RoundServers,
+    term_revision: int,
+    timeout_factor: int,
 ) -> RoundJob:
     table = control.table
-    if not (servers := list(control.get_roles().participant_indexes)):
+    if not (roles := control.get_roles()).participant_indexes:
         raise UnavailableError(
             f"this server reaches {len(table.list_up())} of {table.server_count} servers, "
             f"and is not among {table.majority_count} that all reach each other"
         )
-    owners = [index for index in servers if table.get_health(index).is_complete]
-    if len(owners) < table.majority_count:
-        owners = servers
+    servers, owners = round_servers.select_servers(table, roles, control.server_index)
+    returned = tuple(index for index in roles.participant_indexes if index not in servers)
     epoch = JobEpoch(term_revision, next(_job_numbers))
-    return RoundJob(control, grams, tuple(servers), tuple(owners), epoch, timeout_factor)
+    return RoundJob(
+        control,
+        grams,
+        servers,
+        owners,
+        epoch,
+        timeout_factor,
+        round_servers=round_servers,
+        returned_indexes=returned,
+    )

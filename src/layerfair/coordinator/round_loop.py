@@ -17,6 +17,7 @@ from layerfair._support.task_failures import TaskFailures
 from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import RoundJob, StageError, create_job
 from layerfair.compute.gram_driver import GramMemory
+from layerfair.compute.round_servers import RoundServers
 from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.bootstrap import bootstrap_deployment
@@ -94,6 +95,7 @@ class Coordinator:
         self._reader = RoundReader(term.metadata)
         self._guard_check = GuardCheck(term, self._reader)
         self._precomputer = Precomputer(term, self._reader.metadata, self._create_job)
+        self._round_servers = RoundServers()
         self._grams.wait_for_precomputation = self._precomputer.wait_for_pass
 
     async def run(self, failures: TaskFailures) -> None:
@@ -229,11 +231,17 @@ class Coordinator:
 
     def _create_job(self) -> RoundJob:
         timeout_factor = self._attempts.timeout_factor
-        job = create_job(self.term.control, self._grams, self.term.revision, timeout_factor)
-        excluded = set(job.control.table.list_up()).difference(job.server_indexes)
+        job = create_job(
+            self.term.control, self._grams, self._round_servers, self.term.revision, timeout_factor
+        )
+        excluded = set(job.control.table.list_up()).difference(
+            job.server_indexes, job.returned_indexes
+        )
         for index in sorted(excluded - self._excluded_indexes):
             logger.warning("%s is excluded from rounds", self.term.config.servers[index].name)
-        for index in sorted(self._excluded_indexes.intersection(job.server_indexes)):
+        for index in sorted(
+            self._excluded_indexes.intersection(job.server_indexes + job.returned_indexes)
+        ):
             logger.info("%s is readmitted to rounds", self.term.config.servers[index].name)
         self._excluded_indexes = excluded
         return job
@@ -262,6 +270,7 @@ class Coordinator:
             raise
         finally:
             self.term.is_publishing = False
+            self._round_servers.clear_record()
             job.release()
 
     async def _watch_servers(self, job: RoundJob) -> None:
@@ -272,8 +281,7 @@ class Coordinator:
         timer, min_seconds = ConditionTimer(), SETTLING_SECONDS * 2**self._abort_count
         while True:
             await asyncio.sleep(HEARTBEAT_SECONDS)
-            eligible = job.control.get_roles().participant_indexes or job.server_indexes
-            indexes = [index for index in job.server_indexes if index not in eligible]
+            indexes = job.list_ineligible()
             if timer.measure_duration(bool(indexes), time.monotonic()) >= min_seconds:
                 self._abort_count += 1
                 name = self.term.config.servers[indexes[0]].name

@@ -32,8 +32,10 @@ class Roles:
 
     A majority remains without them. Nothing should wait for these while the others succeed.
     """
+    slow_server_indexes: frozenset[int]
+    """The stragglers that would be participants if their CPU and disk were fast."""
     bypassed_indexes: frozenset[int]
-    """The servers that are not among those because their links to this one are stalled."""
+    """The servers that are not for storage because their links to this one are stalled."""
     leader_indexes: tuple[int, ...]
     """The servers that may lead etcd next, if this one leads it now."""
     is_leader_stalled: bool
@@ -91,6 +93,9 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
     omitted = _exclude_servers(stragglers)
 
     participants = select_group(own_index, *defects, omitted)
+    slow_servers = stragglers and stragglers.intersection(
+        select_group(own_index, *defects, lags[0]).indexes
+    )
     followers = select_group(own_index, cut_links + _exclude_servers(etcd_cut_peers), stalled_links)
     # An object that any majority stores is readable from any other, so only own links matter.
     storage = select_group(
@@ -140,6 +145,7 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
         participant_indexes=participants.indexes,
         storage_indexes=storage.indexes,
         straggler_indexes=stragglers,
+        slow_server_indexes=slow_servers,
         bypassed_indexes=frozenset(stalled_peers).difference(storage.indexes),
         leader_indexes=_list_leaders(
             own_index, server_count, leader_ranks | {own_index: ranks.leader}, etcd_cut_peers

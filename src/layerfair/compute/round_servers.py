@@ -1,0 +1,61 @@
+"""Choose the servers of a job. A large round keeps those with which it began.
+
+Changing them moves tiles, sketches and Gram matrices. Measurements: journal/round-servers.md.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from layerfair.compute.row_objects import get_row_encoding, get_row_size
+from layerfair.rpc import PeerTable
+from layerfair.rpc.roles import Roles
+from layerfair.tensors import ModelSchema
+
+# Of all rows on one server. Moving less takes about as long as confirming that a server is slow.
+_MIN_RETAINED_BYTES = 256 << 20
+
+
+@dataclass
+class RoundServers:
+    """The servers that hold state of the round. A failure or a publication clears the record."""
+
+    _server_indexes: tuple[int, ...] = ()
+    _owner_indexes: tuple[int, ...] = ()
+
+    def record_job(
+        self,
+        schema: ModelSchema,
+        row_ids: Sequence[str],
+        server_indexes: tuple[int, ...],
+        owner_indexes: tuple[int, ...],
+    ) -> None:
+        byte_count = sum(get_row_size(schema, get_row_encoding(i) or "float32") for i in row_ids)
+        if byte_count >= _MIN_RETAINED_BYTES * len(owner_indexes):
+            self._server_indexes, self._owner_indexes = server_indexes, owner_indexes
+
+    def clear_record(self) -> None:
+        self._server_indexes = self._owner_indexes = ()
+
+    def list_eligible(self, table: PeerTable, roles: Roles) -> set[int]:
+        """Return the participants, and the round's owners that only lag in CPU or disk speed.
+
+        The stages' hedge time bounds the wait for those. Writes omit them, so they may lack rows.
+        """
+        return {*roles.participant_indexes} | {
+            index
+            for index in roles.slow_server_indexes.intersection(self._owner_indexes)
+            if table.get_health(index).is_complete
+        }
+
+    def select_servers(
+        self, table: PeerTable, roles: Roles, own_index: int
+    ) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """Return the next job's servers, and those of them that read rows."""
+        eligible = self.list_eligible(table, roles)
+        servers = tuple(filter(eligible.__contains__, self._server_indexes))
+        owners = [index for index in self._owner_indexes if index in eligible]
+        if own_index not in servers or len(owners) < table.majority_count:
+            servers = roles.participant_indexes
+            owners = list(servers)
+        complete = tuple(index for index in owners if table.get_health(index).is_complete)
+        return servers, complete if len(complete) >= table.majority_count else tuple(owners)
