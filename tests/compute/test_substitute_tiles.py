@@ -36,6 +36,7 @@ class RecordingPool:
         if self.failing_ids & rows.keys():
             raise UnavailableError("a source failed")
         self.fetch_counts.update(rows.keys())
+        self.may_save_stripes = arguments[-1]
         return None
 
     def allow_tasks(self, task_count):
@@ -92,3 +93,11 @@ def test_tasks_grow_only_while_the_latency_bounds_their_rate(
     for _ in range(5):
         fetcher._resize_tasks(fetcher._task_bytes, task_seconds)
     assert fetcher._task_bytes == expected_mib << 20
+
+
+@pytest.mark.parametrize(("row_count", "expected"), [(20, True), (20_000, False)])
+async def test_only_small_rounds_save_whole_stripes(row_count, expected):
+    (pool := RecordingPool()).allow_tasks(row_count)
+    row_ids = [f"{ROW_IDS[0]}{index}" for index in range(row_count)]
+    await SubstituteFetcher(SCHEMA, 0, PeerTable(5), pool).fetch_rows(row_ids, (0, 1, 2))
+    assert pool.may_save_stripes == expected

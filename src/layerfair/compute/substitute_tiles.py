@@ -26,6 +26,9 @@ _BATCHES_PER_TASK = 4
 _MIN_TASK_BYTES = _BATCHES_PER_TASK * MIN_BATCH_BYTES
 _MAX_TASK_BYTES = 8 * _MIN_TASK_BYTES
 _ROUND_TRIPS_PER_TASK = 12
+# Whole stripes spare a further failure's fetch, at twice the bytes. More than this would stall the
+# disk, and take the space and the page cache that the required tiles need.
+_MAX_STRIPE_BYTES = 3 << 29
 # Passes are frequent when the close is near. At other times, the server may return before it.
 _PREFETCH_WINDOW_SECONDS = 30.0
 _PREFETCH_POLL_SECONDS = HEARTBEAT_SECONDS / 4
@@ -125,16 +128,19 @@ class SubstituteFetcher:
 
         data_count, sizes = self._layout.data_count, get_tiling(self._schema).tile_sizes
         fragment_count = data_count * len({index // data_count for index in tile_indexes})
-        pending_ids = deque(new_ids)
+        row_bytes = {i: fragment_count * sizes[get_row_encoding(i) or "float32"] for i in row_ids}
+        pending_ids, may_save_stripes = deque(new_ids), sum(row_bytes.values()) <= _MAX_STRIPE_BYTES
 
         async def fetch_block() -> None:
             block, byte_count, started_at = {}, 0, time.monotonic()
             while pending_ids and byte_count < self._task_bytes:
                 row_id = pending_ids.popleft()
                 block[row_id] = holders[row_id]
-                byte_count += fragment_count * sizes[get_row_encoding(row_id) or "float32"]
+                byte_count += row_bytes[row_id]
             batch_bytes = self._task_bytes // _BATCHES_PER_TASK
-            await self._pool.run(save_absent_tiles, block, unresponsive, tile_indexes, batch_bytes)
+            await self._pool.run(
+                save_absent_tiles, block, unresponsive, tile_indexes, batch_bytes, may_save_stripes
+            )
             self._resize_tasks(byte_count, time.monotonic() - started_at)
             fetched_ids.update(block)
             substitutes.prefetching_ids.difference_update(block)

@@ -82,10 +82,11 @@ async def save_absent_tiles(
     unresponsive_servers: set[int],
     tile_indexes: Sequence[int],
     batch_bytes: int = MIN_BATCH_BYTES,
+    may_save_stripes: bool = True,
 ) -> None:
     """A worker task. Save these tiles of the rows in `holders`, unless the disk is too full."""
     layout, own_index, tiles_by_row = worker.layout, worker.network.server_index, {}
-    can_save_stripes = can_save_tiles(
+    can_save_stripes = may_save_stripes and can_save_tiles(
         worker, holders, len(_expand_to_stripes(layout, tile_indexes))
     )
     for row_id, pairs in holders.items():
