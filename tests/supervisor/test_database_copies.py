@@ -3,15 +3,14 @@
 import asyncio
 import os
 import re
-from contextlib import suppress
 from itertools import groupby
+from mmap import PAGESIZE
 from pathlib import Path
 
 import pytest
 from support.cluster import copy_deployment, wait_until
 from support.commands import run_command
 from support.etcd_versions import OLDER_ETCD, requires_older_etcd
-from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import (
     POSTPONE_COMPARISONS,
     connect,
@@ -315,30 +314,102 @@ async def test_keys_are_restored_after_a_snapshot_has_replaced_the_last_intact_d
     assert re.search("restored . of its keys", intact.log_path.read_text())
 
 
-@mark_known_issue("no transaction can repair a malformed file")
+def change_receipt_revision(server):
+    """The entry's own revision then differs from its position in the file."""
+    content = get_database_path(server.config).read_bytes()
+    match = re.search(rb"(?s)\x0a\x07receipt\x10.\x18(.)", content)
+    modify_value(server, re.escape(match[0]), match[0][:-1] + bytes([match[1][0] ^ 1]))
+
+
+def hide_receipt_page(server):
+    """Clear the element count of each page that has the receipt."""
+    with get_database_path(server.config).open("r+b") as file:
+        for match in re.finditer(ORIGINAL_VALUE, file.read()):
+            os.pwrite(file.fileno(), b"\0", match.start() - match.start() % PAGESIZE + 10)
+
+
+def change_unread_page_header(server):
+    """Set an unknown flag of the receipt's element, which changes neither a key nor the hash."""
+    with get_database_path(server.config).open("r+b") as file:
+        for match in re.finditer(ORIGINAL_VALUE, file.read()):
+            os.pwrite(file.fileno(), b"\2", match.start() - match.start() % PAGESIZE + 16)
+
+
+async def spread_malformed_file(cluster, damage_database):
+    """The leader does not know of its damage. The intact server is paused, and lags too far."""
+    damaged, intact, lagging = servers = await stop_third_server(cluster)
+    await write_value(damaged, b"later value")
+    intact.pause()
+    damage_database(damaged)
+    lagging.start()
+    await wait_for_log(lagging, "malformed")
+    await asyncio.sleep(30)  # etcd keeps its log for that long after it has sent a snapshot.
+    await force_snapshot_for_absent_servers(damaged)
+    return servers
+
+
+async def assert_database_is_rebuilt(servers):
+    for server in servers:
+        await wait_for_log(server, "rebuilt this one|promoted to voter")
+    await wait_for_reports(servers, database_state="verified", is_database_malformed=False)
+    assert [await read_value(server, "receipt") for server in servers] == [ORIGINAL_VALUE] * 3
+    assert [await read_value(server) for server in servers] == [b"later value"] * 3
+    await write_value(servers[0], b"2")
+
+
 async def test_lagging_intact_database_survives_a_malformed_leader(start_metadata_cluster):
-    damaged, intact, lagging = await stop_third_server(await start_metadata_cluster(3))
+    damaged, intact, lagging = servers = await stop_third_server(await start_metadata_cluster(3))
     intact.kill()
     await start_servers([lagging])
     await transfer_leadership(damaged, lagging)
+    await write_value(damaged, b"later value")  # The intact database lacks it.
     await force_snapshot_for_absent_servers(damaged)
     for server in (damaged, lagging):  # As if the second had copied the damage.
         server.kill()
-        content = get_database_path(server.config).read_bytes()
-        # The entry's own revision then differs from its position in the file.
-        match = re.search(rb"(?s)\x0a\x07receipt\x10.\x18(.)", content)
-        modify_value(server, re.escape(match[0]), match[0][:-1] + bytes([match[1][0] ^ 1]))
-    inode = get_database_path(intact.config).stat().st_ino
-    for server in (damaged, intact, lagging):
+        change_receipt_revision(server)
+    for server in servers:
         server.start()
     await wait_for_log(intact, "malformed")
-    assert get_retained_database_path(intact.config).stat().st_ino == inode
-    snapshot = None
-    async with connect(intact) as store:
-        with suppress(TimeoutError):
-            snapshot = await retry_until(lambda: store.read("receipt"), timeout=15)
-    check_promise(snapshot is not None, "the servers do not resume from the retained database")
-    assert snapshot.get("receipt").value == ORIGINAL_VALUE
+    await assert_database_is_rebuilt(servers)
+    assert list_discarded(servers) == [damaged, lagging]
+
+
+@pytest.mark.parametrize(
+    ("damage_database", "etcd_executable"),
+    [
+        (hide_receipt_page, "etcd"),
+        (change_unread_page_header, "etcd"),
+        pytest.param(change_receipt_revision, OLDER_ETCD, marks=requires_older_etcd),
+    ],
+)
+async def test_database_is_rebuilt_after_snapshots_have_copied_one_malformed_file(
+    start_metadata_cluster, damage_database, etcd_executable
+):
+    cluster = await start_metadata_cluster(3, etcd_executable=etcd_executable)
+    _, intact, _ = servers = await spread_malformed_file(cluster, damage_database)
+    intact.resume()
+    await wait_for_log(intact, "malformed")
+    await assert_database_is_rebuilt(servers)
+
+
+async def test_keys_are_restored_if_etcd_has_rewritten_the_malformed_page(start_metadata_cluster):
+    """The intact server then receives a well-formed file without the receipt."""
+    cluster = await start_metadata_cluster(3)
+    damaged, intact, lagging = servers = await spread_malformed_file(
+        cluster, change_receipt_revision
+    )
+    peers = Peers(intact.config)
+    try:
+        assert (await peers.fetch_checked_report(damaged.config.address)).is_database_malformed
+    finally:
+        await peers.close()
+    for server in (damaged, lagging):
+        change_receipt_revision(server)  # This undoes the change.
+        modify_value(server)
+    intact.resume()
+    await wait_for_log(intact, "restored . of its keys")
+    await wait_for_reports(servers, database_state="verified", is_database_malformed=False)
+    assert [await read_value(server, "receipt") for server in servers] == [ORIGINAL_VALUE] * 3
 
 
 async def test_repair_keeps_the_order_and_equality_of_revisions(start_metadata_cluster):

@@ -3,17 +3,18 @@
 import os
 import re
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from layerfair.supervisor.raft_log import decode_message, decode_varint
 
-_PAGE_HEADER = struct.Struct("<QHHI")  # ID, flags, element count, overflow page count.
+PAGE_HEADER = struct.Struct("<QHHI")  # ID, flags, element count, overflow page count.
 _META = struct.Struct("<8xI4xQ16xQQQ")  # Page size, root, page count, transaction ID, checksum.
-_BRANCH_ELEMENT = struct.Struct("<IIQ")  # Key offset, key size, child page.
-_LEAF_ELEMENT = struct.Struct("<IIII")  # Flags, key offset, key size, value size.
-_BUCKET_HEADER = struct.Struct("<Q8x")  # The root page, or 0 if that page follows inline.
-_BRANCH_FLAG, _LEAF_FLAG = 1, 2
+BRANCH_ELEMENT = struct.Struct("<IIQ")  # Key offset, key size, child page.
+LEAF_ELEMENT = struct.Struct("<IIII")  # Flags, key offset, key size, value size.
+BUCKET_HEADER = struct.Struct("<Q8x")  # The root page, or 0 if that page follows inline.
+BRANCH_FLAG, LEAF_FLAG = 1, 2
 _MAX_TREE_DEPTH = 16
 _MAX_PAGE_BYTES = 2**27
 _VARINT = rb"[\x80-\xff]{0,9}[\x00-\x7f]"
@@ -22,12 +23,15 @@ _COUNTERS_PATTERN = re.compile(rb"\x10%b\x18(%b)\x20%b" % ((_VARINT,) * 3))
 _LEASE_PATTERN = re.compile(rb"(\x30%b)?" % _VARINT)
 _REVISION_PATTERN = re.compile(rb"(.{8})_.{8}(t?)", re.DOTALL)
 
+Rows = dict[bytes, bytes]
+Buckets = dict[bytes, Rows]
+
 
 class _MalformedError(Exception):
     pass
 
 
-def _compute_fnv1a(content: bytes) -> int:
+def compute_fnv1a(content: bytes) -> int:
     digest = 0xCBF29CE484222325
     for byte in content:
         digest = (digest ^ byte) * 0x100000001B3 % 2**64
@@ -39,17 +43,17 @@ def _list_elements(page: bytes) -> list[tuple[bytes, bytes | int, bool]]:
 
     bbolt writes keys and values without gaps, so a wrong count, offset or size shows.
     """
-    _, flags, element_count, _ = _PAGE_HEADER.unpack_from(page)
-    if flags not in (_BRANCH_FLAG, _LEAF_FLAG):
+    _, flags, element_count, _ = PAGE_HEADER.unpack_from(page)
+    if flags not in (BRANCH_FLAG, LEAF_FLAG):
         raise _MalformedError(f"a page has the flags {flags}")
     elements: list[tuple[bytes, bytes | int, bool]] = []
-    data_offset = _PAGE_HEADER.size + element_count * _LEAF_ELEMENT.size
-    for offset in range(_PAGE_HEADER.size, data_offset, _LEAF_ELEMENT.size):
+    data_offset = PAGE_HEADER.size + element_count * LEAF_ELEMENT.size
+    for offset in range(PAGE_HEADER.size, data_offset, LEAF_ELEMENT.size):
         child_id, bucket_flag, value_size = 0, 0, 0
-        if flags == _BRANCH_FLAG:
-            key_offset, key_size, child_id = _BRANCH_ELEMENT.unpack_from(page, offset)
+        if flags == BRANCH_FLAG:
+            key_offset, key_size, child_id = BRANCH_ELEMENT.unpack_from(page, offset)
         else:
-            bucket_flag, key_offset, key_size, value_size = _LEAF_ELEMENT.unpack_from(page, offset)
+            bucket_flag, key_offset, key_size, value_size = LEAF_ELEMENT.unpack_from(page, offset)
         key_end = data_offset + key_size
         if (
             offset + key_offset != data_offset
@@ -57,7 +61,7 @@ def _list_elements(page: bytes) -> list[tuple[bytes, bytes | int, bool]]:
             or bucket_flag > 1
         ):
             raise _MalformedError(f"the {element_count} elements of a page do not fit together")
-        value = child_id if flags == _BRANCH_FLAG else page[key_end : key_end + value_size]
+        value = child_id if flags == BRANCH_FLAG else page[key_end : key_end + value_size]
         elements.append((page[data_offset:key_end], value, bool(bucket_flag)))
         data_offset = key_end + value_size
     return elements
@@ -101,17 +105,17 @@ class _BoltFile:
 
     def _read_meta(self, offset: int) -> tuple[int, int, int, int]:
         """Return the transaction ID (-1 if the page is torn), page size, root and page count."""
-        content = os.pread(self._descriptor, _META.size, offset + _PAGE_HEADER.size)
+        content = os.pread(self._descriptor, _META.size, offset + PAGE_HEADER.size)
         fields = _META.unpack(content.ljust(_META.size))
         page_size, root_id, page_count, transaction_id, checksum = fields
-        if checksum != _compute_fnv1a(content[:-8]):
+        if checksum != compute_fnv1a(content[:-8]):
             return -1, os.sysconf("SC_PAGE_SIZE"), 0, 0
         return transaction_id, page_size, root_id, page_count
 
     def _read_page(self, page_id: int) -> bytes:
         self.page_id = page_id
         offset = min(page_id * self._page_size, os.fstat(self._descriptor).st_size)
-        header = _PAGE_HEADER.unpack(os.pread(self._descriptor, _PAGE_HEADER.size, offset))
+        header = PAGE_HEADER.unpack(os.pread(self._descriptor, PAGE_HEADER.size, offset))
         if header[0] != page_id:
             raise _MalformedError(f"a page has the ID {header[0]}")
         size = min((1 + header[3]) * self._page_size, _MAX_PAGE_BYTES)
@@ -140,6 +144,24 @@ class _BoltFile:
             else:
                 yield key, value, is_bucket
 
+    def salvage_rows(self, bucket: bytes) -> Rows:
+        """Return the valid rows of the bucket `key` that readable pages lead to."""
+        (root_id,) = BUCKET_HEADER.unpack_from(bucket)
+        rows, page_ids, visited_ids = {}, [root_id], set()
+        while page_ids:
+            if (page_id := page_ids.pop()) in visited_ids:
+                continue
+            visited_ids.add(page_id)
+            with suppress(struct.error, _MalformedError):
+                page = self._read_page(page_id) if page_id else bucket[BUCKET_HEADER.size :]
+                for key, value, _ in _list_elements(page):
+                    with suppress(IndexError):
+                        if isinstance(value, int):
+                            page_ids.append(value)
+                        elif _is_revision_valid(key, value):
+                            rows[key] = value
+        return rows
+
     def list_buckets(self) -> dict[bytes, bytes]:
         entries = self._walk_tree(self._read_page(self.root_id)) if self.root_id else ()
         return {name: bucket for name, bucket, is_bucket in entries if is_bucket}
@@ -147,9 +169,9 @@ class _BoltFile:
     def walk_bucket(
         self, bucket: bytes, start_key: bytes = b""
     ) -> Iterator[tuple[bytes, bytes, bool]]:
-        (root_id,) = _BUCKET_HEADER.unpack_from(bucket)
+        (root_id,) = BUCKET_HEADER.unpack_from(bucket)
         return self._walk_tree(
-            self._read_page(root_id) if root_id else bucket[_BUCKET_HEADER.size :], start_key
+            self._read_page(root_id) if root_id else bucket[BUCKET_HEADER.size :], start_key
         )
 
 
@@ -164,21 +186,47 @@ def read_applied_index(path: Path) -> int:
         return 0
 
 
+def decode_row(revision: bytes, message: bytes) -> tuple[bytes, bytes, int]:
+    """Return the key, the value and the revision of a row of the bucket `key`."""
+    size, offset = decode_varint(message, 1)
+    _, value = decode_message(message[offset + size :])
+    return message[offset:][:size], value, int.from_bytes(revision[:8])
+
+
+def list_live_entries(rows: Iterable[tuple[bytes, bytes]]) -> list[tuple[bytes, bytes, int]]:
+    """Return each key's latest value and revision. `rows` are in the order of the file."""
+    entries: dict[bytes, tuple[bytes, bytes, int]] = {}
+    for revision, message in rows:
+        entry = decode_row(revision, message)
+        entries[entry[0]] = entry
+        if revision[17:]:  # A deletion.
+            del entries[entry[0]]
+    return list(entries.values())
+
+
 def read_entries(path: Path) -> list[tuple[bytes, bytes, int]]:
     """Return each key's latest value and revision. Nothing if the file is absent or malformed."""
-    entries: dict[bytes, tuple[bytes, bytes, int]] = {}
     try:
         with path.open("rb") as file:
             database = _BoltFile(file.fileno())
-            for revision, message, _ in database.walk_bucket(database.list_buckets()[b"key"]):
-                size, offset = decode_varint(message, 1)
-                key, (_, value) = message[offset:][:size], decode_message(message[offset + size :])
-                entries[key] = key, value, int.from_bytes(revision[:8])
-                if revision[17:]:  # A deletion.
-                    del entries[key]
+            rows = database.walk_bucket(database.list_buckets()[b"key"])
+            return list_live_entries((revision, message) for revision, message, _ in rows)
     except (FileNotFoundError, LookupError, struct.error, _MalformedError):
         return []
-    return list(entries.values())
+
+
+def salvage_buckets(path: Path) -> Buckets:
+    """Skip the malformed pages and rows of the bucket `key`. Nothing if another one has any."""
+    try:
+        with path.open("rb") as file:
+            database = _BoltFile(file.fileno())
+            headers = database.list_buckets()
+            buckets = {b"key": database.salvage_rows(headers.pop(b"key"))}
+            for name, header in headers.items():
+                buckets[name] = {key: value for key, value, _ in database.walk_bucket(header)}
+            return buckets if b"meta" in buckets else {}
+    except (FileNotFoundError, LookupError, struct.error, _MalformedError):
+        return {}
 
 
 def _check_buckets(database: _BoltFile, checked_keys: dict[bytes, bytes]) -> None:

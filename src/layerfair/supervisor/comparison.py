@@ -99,7 +99,8 @@ async def _classify_peer(
 async def _check_digests(
     store: EtcdStore, evidence: Evidence, own_digest: ContentDigest | None
 ) -> DigestResult:
-    reported = (evidence.reports[name].content_digest for name in evidence.list_peers(*SIMILAR))
+    names = evidence.list_peers(*SIMILAR, Relation.SAME_AS_MALFORMED)
+    reported = (evidence.reports[name].content_digest for name in names)
     digests, local_values = [digest for digest in (own_digest, *reported) if digest], {}
     for revision in {digest.revision for digest in digests}:
         with suppress(UnavailableError):  # The revision may be compacted.

@@ -96,7 +96,14 @@ class Evidence:
         """A copy has the corrupt keys of its source, and both lack the original ones."""
         return bool(self.list_peers(*SIMILAR) and self.count_missing_votes(*SIMILAR))
 
+    def is_similar_only_to_malformed(self) -> bool:
+        """This file may be rebuilt, or a copy made after etcd had rewritten the damaged page."""
+        has_other_evidence = self.list_peers(*SIMILAR, *_SETTLED)
+        return bool(self.list_peers(Relation.SAME_AS_MALFORMED)) and not has_other_evidence
+
     def needs_digest_check(self) -> bool:
+        if self.is_similar_only_to_malformed():
+            return True
         may_agree = self.is_trusted or self.list_peers(*SIMILAR, *_SETTLED)
         return bool(
             may_agree and self.has_similar_copy() and self.count_missing_votes(Relation.EQUAL)
@@ -182,7 +189,7 @@ def _is_content_verified(evidence: Evidence) -> bool:
         return True
     if len(evidence.list_peers(Relation.EQUAL)) == len(evidence.peer_names):
         return evidence.digest_result is not DigestResult.MISMATCH
-    return not _list_unsettled_peers(evidence)
+    return not (evidence.is_similar_only_to_malformed() or _list_unsettled_peers(evidence))
 
 
 def _decide_outcome(evidence: Evidence, has_mismatch: bool) -> Outcome:
@@ -196,6 +203,9 @@ def _decide_outcome(evidence: Evidence, has_mismatch: bool) -> Outcome:
         has_copy = has_similar_peer and evidence.has_similar_copy()
         is_dismissed = evidence.is_trusted and not has_copy and states <= {"unverified"}
         return Outcome.AGREED if is_dismissed else Outcome.DISPUTED
+    if evidence.is_similar_only_to_malformed():
+        is_checked = evidence.digest_result is not DigestResult.UNKNOWN
+        return Outcome.AGREED if is_checked else Outcome.UNKNOWN
     if evidence.list_peers(*_SETTLED):
         return Outcome.AGREED
     return Outcome.PARTLY_AGREED if has_similar_peer else Outcome.UNKNOWN

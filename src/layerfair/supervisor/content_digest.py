@@ -10,6 +10,7 @@ import os
 from collections.abc import Iterable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, replace
+from pathlib import Path
 from typing import NoReturn
 
 from pydantic import ValidationError
@@ -68,17 +69,30 @@ def apply_events(digest: ContentDigest, events: Iterable[Json]) -> ContentDigest
     return replace(digest, revision=revision, value=value % DIGEST_MODULUS)
 
 
+def _get_digest_path(config: ServerConfig) -> Path:
+    return config.metadata_directory / "content-digest-v1.json"
+
+
+def save_digest(config: ServerConfig, digest: ContentDigest | None) -> None:
+    """Needs no sync: an older digest is still true, and a torn one fails its checksum."""
+    content = add_checksum(encode_json(digest)) if digest else b""
+    with (
+        suppress(OSError),
+        open(os.open(_get_digest_path(config), os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file,
+    ):
+        file.write(content.ljust(_FILE_BYTES))
+
+
 class DigestTracker:
     """Covers one run of etcd. Its file is discarded with the database."""
 
     def __init__(self, config: ServerConfig, store: EtcdStore) -> None:
         self._config = config
         self._store = store
-        self._path = config.metadata_directory / "content-digest-v1.json"
         self._digest: ContentDigest | None = None
         self._recomputed, self._changed = asyncio.Event(), asyncio.Event()
         with suppress(OSError, ValidationError):
-            if (file := read_json_file(self._path)) and file.is_verified:
+            if (file := read_json_file(_get_digest_path(config))) and file.is_verified:
                 self._digest = decode_json(ContentDigest, file.content)
 
     def read_digest(self) -> ContentDigest | None:
@@ -138,14 +152,5 @@ class DigestTracker:
         while True:
             await self._changed.wait()
             self._changed.clear()
-            await asyncio.to_thread(self._write_file, self._digest)
+            await asyncio.to_thread(save_digest, self._config, self._digest)
             await asyncio.sleep(_SAVE_INTERVAL_SECONDS)
-
-    def _write_file(self, digest: ContentDigest | None) -> None:
-        """Needs no sync: an older digest is still true, and a torn one fails its checksum."""
-        content = add_checksum(encode_json(digest)) if digest else b""
-        with (
-            suppress(OSError),
-            open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file,
-        ):
-            file.write(content.ljust(_FILE_BYTES))

@@ -14,6 +14,7 @@ from layerfair.metadata.condition import MetadataCondition
 from layerfair.supervisor import etcd_cluster
 from layerfair.supervisor.bolt_file import read_applied_index
 from layerfair.supervisor.clean_stop import get_witness_waiver_path, is_confirmed_by_witnesses
+from layerfair.supervisor.database_rebuild import has_well_formed_peer
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.etcd_process import get_database_path, get_etcd_directory, has_raft_log
 from layerfair.supervisor.file_scrub import find_database_damage
@@ -166,6 +167,9 @@ async def _fetch_quorum_view(
     if committed < observed:
         await _check_for_lost_writes(name, observed, peers, reports)
     address = peers.servers[disk.server_names.index(name)]
+    is_rejoin_optional = (disk.database_damage or disk.defect) and not disk.fault
+    if is_rejoin_optional and not await has_well_formed_peer(peers, reports):
+        raise UnavailableError("no running server has a well-formed etcd database to copy")
     return QuorumView(committed, membership.find_member(address.etcd_peer_url))
 
 

@@ -88,8 +88,8 @@ class DatabaseCheck:
         return self._is_malformed if self._read_inode() == self._checked_inode else None
 
     async def is_check_due(self) -> bool:
-        """Return whether the file is unchecked, or was truncated or marked since its check."""
-        if self.is_malformed() is None or _get_discard_marker_path(self._config).exists():
+        """Return whether the file is unchecked or malformed, or was truncated or marked since."""
+        if self.is_malformed() is not False or _get_discard_marker_path(self._config).exists():
             return True
         return await asyncio.to_thread(is_database_truncated, self._path)
 

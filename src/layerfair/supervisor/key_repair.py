@@ -43,10 +43,10 @@ class KeyChange(NamedTuple):
     original: StoredEntry | None
 
     def compute_digest_change(self) -> int:
-        return _sum_hashes([self.original]) - _sum_hashes([self.current])
+        return sum_hashes([self.original]) - sum_hashes([self.current])
 
 
-def _sum_hashes(entries: Iterable[StoredEntry | None]) -> int:
+def sum_hashes(entries: Iterable[StoredEntry | None]) -> int:
     return sum(entry.compute_hash() for entry in entries if entry) % DIGEST_MODULUS
 
 
@@ -99,7 +99,7 @@ def plan_repair(
             damaged.append(change)
         elif original and entry != original:
             newer.append(change)
-    repaired_value = _sum_hashes(entries.values()) + sum(c.compute_digest_change() for c in damaged)
+    repaired_value = sum_hashes(entries.values()) + sum(c.compute_digest_change() for c in damaged)
     if (remainder := (digest_value - repaired_value) % DIGEST_MODULUS) == 0:
         return damaged
     for candidates in (absent, newer):
@@ -142,7 +142,7 @@ async def apply_changes(store: EtcdStore, changes: Sequence[KeyChange]) -> bool:
     order = {_encode_bytes(entry.key): entry.revision for entry in originals}
     puts = {entry.key: entry.value for entry in originals}
     # The digests count the events before `REPAIR_KEY` as replacing damaged entries.
-    markers = {_ORDER_KEY: json.dumps(order).encode(), REPAIR_KEY: b"%d" % _sum_hashes(originals)}
+    markers = {_ORDER_KEY: json.dumps(order).encode(), REPAIR_KEY: b"%d" % sum_hashes(originals)}
     return await _commit_entries(
         store, revisions, {REPAIR_KEY: b"0"}, revisions
     ) and await _commit_entries(store, dict.fromkeys([*puts, _ORDER_KEY], 0), puts | markers)

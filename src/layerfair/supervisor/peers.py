@@ -150,10 +150,12 @@ async def serve_report(
     peers: "Peers",
     get_report: Callable[[], PeerReport],
     record_revision: Callable[[int], Awaitable[None]],
+    check_database: Callable[[], Awaitable[None]],
 ) -> AsyncIterator[None]:
     """A request with the parameter `revision` calls `record_revision`, and gets no report.
 
-    One with `log_terms` gets those of the Raft log instead.
+    One with `log_terms` gets those of the Raft log instead. One with `check_database` calls that
+    function before it gets the report.
     """
     token_issuer = TokenIssuer()
 
@@ -182,6 +184,8 @@ async def serve_report(
             except UnavailableError as error:
                 return web.Response(status=503, text=str(error))
             return web.Response(status=204)
+        if "check_database" in request.query:
+            await check_database()
         if message.empty_server_name:
             peers.record_empty_server(message.empty_server_name)
         # After the loss of its disk, this server may know no current address to ask.
@@ -315,6 +319,15 @@ class Peers:
         replies = await gather_or_cancel(map(self._fetch_report, servers))
         return {report.server_name: report for report in replies if report is not None}
 
+    async def fetch_checked_report(self, server: ServerAddress) -> PeerReport | None:
+        """The peer first walks its database file. An earlier release reports its latest walk."""
+        return await get_first_result(
+            [
+                self._fetch_report(server, "/?check_database", HASH_TIMEOUT),
+                self._wait_until_unresponsive(server),
+            ]
+        )
+
     async def is_reachable(self, name: str) -> bool:
         """The request has no session, so it causes no such request in return."""
         with suppress(aiohttp.ClientError, OSError):
@@ -415,8 +428,13 @@ class Peers:
                     return reply.get("hash", 0), reply.get("compact_revision", 0)
         return None
 
-    async def _fetch_report(self, server: ServerAddress) -> PeerReport | None:
-        url = format_url(server.host, server.supervisor_port)
+    async def _fetch_report(
+        self,
+        server: ServerAddress,
+        query: str = "",
+        timeout: aiohttp.ClientTimeout = REQUEST_TIMEOUT,
+    ) -> PeerReport | None:
+        url = format_url(server.host, server.supervisor_port) + query
         message = _PeerMessage(
             deployment_id=self.deployment_id,
             replaced_addresses=self.list_replaced_addresses(),
@@ -426,7 +444,9 @@ class Peers:
             has_voted=self.has_voted(),
         )
         try:
-            async with self._session.get(url, data=message.model_dump_json()) as reply:
+            async with self._session.get(
+                url, data=message.model_dump_json(), timeout=timeout
+            ) as reply:
                 report = PeerReport.model_validate_json(await reply.read())
         except (aiohttp.ClientError, OSError, ValidationError):
             return None

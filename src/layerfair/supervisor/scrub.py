@@ -18,6 +18,7 @@ from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor.comparison import compare_with_peers
 from layerfair.supervisor.comparison_decision import Comparison, Outcome
 from layerfair.supervisor.content_digest import DigestTracker
+from layerfair.supervisor.database_rebuild import has_well_formed_peer
 from layerfair.supervisor.etcd_cluster import commit_barrier
 from layerfair.supervisor.file_scrub import DatabaseCheck, find_damaged_file
 from layerfair.supervisor.key_repair import repair_keys, restore_key_order, retain_database
@@ -217,7 +218,9 @@ class Scrubber:
                         if reports[voter.name].database_state == "verified"
                         and await self._can_commit(voter)
                     ]
-                if self._peers.has_connected_majority(reports[voter.name] for voter in voters):
+                if self._peers.has_connected_majority(
+                    reports[voter.name] for voter in voters
+                ) and await has_well_formed_peer(self._peers, reports):
                     return
             # Two damaged members that stop together must not do so again.
             await asyncio.sleep(random.uniform(0.5, 1.5) * RECHECK_SECONDS)
@@ -242,8 +245,8 @@ class Scrubber:
             await sleep_until_tick(POLL_INTERVAL_SECONDS)
             if not self.digests.read_digest():
                 deadline = min(deadline, time.monotonic() + RECHECK_SECONDS)
-            is_new_file = self.file_check.is_malformed() is None
-            if is_new_file or self._condition.is_comparison_due or time.monotonic() >= deadline:
+            is_suspect = self.file_check.is_malformed() is not False
+            if is_suspect or self._condition.is_comparison_due or time.monotonic() >= deadline:
                 return
 
     async def _find_successor(self) -> str | None:

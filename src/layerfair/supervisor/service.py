@@ -28,6 +28,8 @@ from layerfair.supervisor.activation import wait_for_cluster
 from layerfair.supervisor.child_sockets import reset_accepted_connections
 from layerfair.supervisor.clean_stop import save_clean_stop
 from layerfair.supervisor.comparison_decision import Outcome
+from layerfair.supervisor.content_digest import ContentDigest
+from layerfair.supervisor.database_rebuild import rebuild_database, wait_until_rebuildable
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.disk_check import find_disk_fault
 from layerfair.supervisor.etcd_process import (
@@ -119,6 +121,7 @@ class _Supervisor:
         self._damage_report_count = 0
         self._damage: str | None = None  # Found by a scrub. The member's votes are still valid.
         self._has_served_damage = False
+        self._rebuild_digest: ContentDigest | None = None  # Set when etcd stops for a rebuild.
         self._has_promotion_timed_out = False
         self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
 
@@ -164,6 +167,11 @@ class _Supervisor:
         await self._log_recorder.record_revision(revision)
         if scrubber.is_unverified_copy():
             raise UnavailableError("the etcd database is an unverified copy")
+
+    async def check_database(self) -> None:
+        if scrubber := self._scrubber:
+            with suppress(OSError):  # `_scrub_files` reports an unreadable file.
+                await scrubber.file_check.check_file()
 
     async def run(self) -> NoReturn:
         try:
@@ -268,6 +276,14 @@ class _Supervisor:
             "damaged files" if etcd.has_reported_damage else "no damage to its files",
         )
         await self._disk.read_log_end()
+        digest, self._rebuild_digest = self._rebuild_digest, None
+        is_rebuilt = digest is not None and await asyncio.to_thread(
+            rebuild_database, config, digest
+        )
+        if is_rebuilt:
+            self._condition.discard_count += self._has_served_damage
+            self._damage_report_count, self._damage, self._has_served_damage = 0, None, False
+            self._disk.database_damage = None
 
     async def _monitor_process(
         self, process: subprocess.Popen[bytes], record: DiskRecord, provenance: Provenance
@@ -383,10 +399,11 @@ class _Supervisor:
             await self._disk.save_fault(OUTVOTED)
         else:
             # The member's vote may be needed by the only intact one, also to repair other members.
-            await get_first_result(
+            self._rebuild_digest = await get_first_result(
                 [
                     scrubber.avoid_leadership(comparison.better_name),
                     scrubber.wait_for_other_quorum(),
+                    wait_until_rebuildable(self._config, self._peers, scrubber.digests),
                 ]
             )
 
@@ -572,7 +589,13 @@ async def supervise_metadata(
     try:
         peers.learn_addresses(())
         supervisor = _Supervisor(config, peers, condition, list_machines)
-        async with serve_report(config, peers, supervisor.get_report, supervisor.record_revision):
+        async with serve_report(
+            config,
+            peers,
+            supervisor.get_report,
+            supervisor.record_revision,
+            supervisor.check_database,
+        ):
             confirmations = [wait_for_confirmation()] if wait_for_confirmation else []
             await gather_or_cancel([wait_for_cluster(config, condition, peers), *confirmations])
             await supervisor.run()
