@@ -29,6 +29,7 @@ def get_comparison(relation_names, copy_names, database_state="verified", **fiel
             record=DiskRecord(server_name=name),
             is_etcd_running=True,
             database_state=database_state,
+            is_database_malformed=relations[name] is Relation.SAME_AS_MALFORMED,
         )
         for name in relations
     }
@@ -68,6 +69,9 @@ def get_comparison(relation_names, copy_names, database_state="verified", **fiel
         ("EQUAL EQUAL", "a", {}, "AGREED", True),
         ("EQUAL SAME_REVISIONS", "a", {}, "UNVERIFIED_COPY", False),
         ("CORRUPT_THERE", "a", {}, "UNVERIFIED_COPY", False),
+        ("SAME_AS_MALFORMED SAME_AS_MALFORMED", "a", {}, "UNKNOWN", False),
+        ("SAME_AS_MALFORMED SAME_AS_MALFORMED", "a", MATCH, "AGREED", True),
+        ("SAME_AS_MALFORMED SAME_AS_MALFORMED", "a", MISMATCH, "UNVERIFIED_COPY", False),
         ("EQUAL EQUAL", "abc", {}, "AGREED", True),
         ("EQUAL EQUAL", "bc", MISMATCH, "UNVERIFIED_COPY", False),
     ],
@@ -114,3 +118,8 @@ def test_digest_depends_only_on_the_current_entries():
 def test_missing_revision_or_previous_entry_ends_the_digest(revision, version):
     events = [{"kv": create_entry(b"", revision, version)}]
     assert apply_events(ContentDigest(1, 0, 7), events) is None
+
+
+def test_no_key_is_repaired_while_a_database_could_not_be_compared():
+    assert get_comparison("EQUAL EQUAL", "abc", **MISMATCH).has_only_damaged_copies
+    assert not get_comparison("EQUAL SAME_REVISIONS", "ab", **MISMATCH).has_only_damaged_copies

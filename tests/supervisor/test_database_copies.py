@@ -36,9 +36,14 @@ from layerfair.supervisor.scrub import RECHECK_SECONDS
 from layerfair.supervisor.stored_entries import scan_entries
 
 ORIGINAL_VALUE, MODIFIED_VALUE = b"original value", b"modified value"
+# A compaction can rewrite a damaged page, or crash on it.
+POSTPONE_COMPACTIONS = """
+from layerfair.supervisor import etcd_process
+etcd_process._FIXED_FLAGS["auto-compaction-retention"] = "1h"
+"""
 
 
-async def stop_third_server(cluster):
+async def stop_third_server(cluster, script=POSTPONE_COMPARISONS):
     """The third server will receive the first one's database."""
     leader, follower, _ = servers = cluster.servers
     await write_value(leader, ORIGINAL_VALUE, "receipt")  # Without a checksum.
@@ -46,7 +51,7 @@ async def stop_third_server(cluster):
         await write_value(leader, bytes(4096), f"padding-{index}")
     stop_servers(servers)
     for server in servers:
-        server.command[1:2] = ["-c", POSTPONE_COMPARISONS]
+        server.command[1:2] = ["-c", script]
     await start_servers([leader, follower])
     await wait_for_reports([leader, follower], database_state="verified")
     await prepare_snapshot(leader, follower)
@@ -337,7 +342,8 @@ def change_unread_page_header(server):
 
 async def spread_malformed_file(cluster, damage_database):
     """The leader does not know of its damage. The intact server is paused, and lags too far."""
-    damaged, intact, lagging = servers = await stop_third_server(cluster)
+    script = POSTPONE_COMPACTIONS + POSTPONE_COMPARISONS
+    damaged, intact, lagging = servers = await stop_third_server(cluster, script)
     await write_value(damaged, b"later value")
     intact.pause()
     damage_database(damaged)

@@ -145,7 +145,9 @@ def decide_comparison(evidence: Evidence) -> Comparison:
     damaged_names = evidence.list_peers(Relation.CORRUPT_THERE, Relation.SAME_AS_MALFORMED)
     differing_names = tuple(sorted(mismatched_names.union(damaged_names)))
     has_only_damaged_copies = (
-        evidence.digest_result is DigestResult.MISMATCH and outcome is Outcome.UNVERIFIED_COPY
+        evidence.digest_result is DigestResult.MISMATCH
+        and outcome is Outcome.UNVERIFIED_COPY
+        and not evidence.list_peers(Relation.SAME_REVISIONS)  # That database may be intact.
     )
     return Comparison(
         outcome,
