@@ -176,6 +176,9 @@ async def test_partial_sums_are_awaited_and_sent_only_once(monkeypatch):
         responses.append(await partials.answer_request(request))
         return responses[-1]
 
+    with pytest.raises(UnavailableError, match="never started"):
+        await partials.answer_request(request)
+    partials.is_computing = True
     fetched = await gram_partials.fetch_partials(SimpleNamespace(request=send_request), 1, request)
     assert {index: list(entries) for index, entries in fetched.items()} == {1: [1, 1, 1]}
     with pytest.raises(UnavailableError, match="already sent"):

@@ -34,6 +34,7 @@ class PassPartials:
 
     def __init__(self, pass_number: int) -> None:
         self.pass_number = pass_number
+        self.is_computing = False
         self._entries: dict[int, Entries | None] = {}
         self._is_computed: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
 
@@ -57,6 +58,8 @@ class PassPartials:
             async with asyncio.timeout(_MAX_WAIT_SECONDS):
                 entries = await self.take_layers(request.layer_indexes)
                 return safetensors.numpy.save({str(key): item for key, item in entries.items()})
+        if not self.is_computing:  # The owner would ask until the next session.
+            raise UnavailableError(f"Gram pass {self.pass_number} has failed or never started")
         return b""
 
 

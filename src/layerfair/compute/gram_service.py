@@ -115,12 +115,19 @@ class GramService:
         partials = state.select_pass(request.pass_number)
         if request.is_closed:
             state.copies.cancel_updates()  # They would delay the publication.
-        state.reduction = asyncio.create_task(self._reduce_batches(state, request, partials))
+        reduction = asyncio.create_task(self._reduce_batches(state, request, partials))
         # After a failure, no reduce stage may come to retrieve the exception.
-        state.reduction.add_done_callback(lambda task: task.cancelled() or task.exception())
-        await get_first_result(
-            [self._compute_new_rows(request, partials), state.raise_when_replaced()]
-        )
+        reduction.add_done_callback(lambda task: task.cancelled() or task.exception())
+        state.reduction, partials.is_computing = reduction, True
+        try:
+            await get_first_result(
+                [self._compute_new_rows(request, partials), state.raise_when_replaced()]
+            )
+        except BaseException:
+            reduction.cancel()
+            raise
+        finally:
+            partials.is_computing = False
         self._substitutes.watch_owners(request.row_ids, request.owner_indexes)
         return b""
 
