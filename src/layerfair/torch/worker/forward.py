@@ -114,7 +114,8 @@ def measure_member_bytes(model: Model) -> int | None:
                 sizes.append(tensor.numel() * tensor.element_size())
 
     def record_saved_size(tensor: torch.Tensor) -> None:
-        record_size(None if tensor.is_leaf else tensor)
+        base = tensor if tensor._base is None else tensor._base
+        record_size(None if base.is_leaf else tensor)  # Omits the weights and their transposes.
 
     def run_operator(name: str, /, *args: Any, **kwargs: Any) -> Any:
         record_size(result := get_worker_operator(name)(*args, **kwargs))
