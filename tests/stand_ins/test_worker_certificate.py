@@ -19,7 +19,7 @@ async def test_running_worker_loads_a_renewed_certificate(tmp_path, monkeypatch)
         is_waiting.set()
         await asyncio.Event().wait()
 
-    monkeypatch.setattr(stand_in_worker, "_create_runner", lambda config: None)
+    monkeypatch.setattr(stand_in_worker, "_create_runner", lambda config, pause: None)
     monkeypatch.setattr(stand_in_worker, "open_model_context", lambda node, *_: nodes.append(node))
     monkeypatch.setattr(stand_in_worker.stand_in_store, "wait_until_due", wait_until_due)
     cluster, nodes = create_metadata_cluster(tmp_path, 3), []

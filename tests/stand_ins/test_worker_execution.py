@@ -46,12 +46,12 @@ def restore_thread_count():
     torch.set_num_threads(thread_count)
 
 
-def complete_task(model, store_targets):
+def complete_task(model, store_targets, **options):
     files = {}
     for index in range(12):
         rows = np.random.default_rng(index).normal(index, 1, (200, 8 - (index == 5)))
         files[str(index)] = encode_reference(build_reference({"0": rows}, "logits"))
-    request, solver = StandInRequest(0, dict.fromkeys(files, 1.0), ()), TaskSolver()
+    request, solver = StandInRequest(0, dict.fromkeys(files, 1.0), ()), TaskSolver(**options)
     task = StandInTask(request, "", dict.fromkeys(files, "id"), {}, "", 0)
     solver.add_files(task, files, {})
     solver.select_members(task)
@@ -80,6 +80,12 @@ def test_targets_are_stored_while_the_next_are_computed(published):
         return member_ids.index(member_id) >= barrier.parties or barrier.wait() >= 0
 
     assert len(complete_task(published[0], store_targets)[0].summary.member_ids) == 11
+
+
+def test_task_can_be_paused_before_each_batch(published):
+    calls = []
+    complete_task(published[0], lambda *_: True, before_forward=lambda: calls.append(None))
+    assert len(calls) > 11 * (16 + 1)
 
 
 @pytest.mark.parametrize(("member_count", "expected"), [(0.5, 4), (2, 2), (3, 2), (9, 1)])
@@ -137,7 +143,7 @@ def test_only_the_threads_of_a_task_have_a_lower_priority():
 
     niceness = os.nice(0)
     with stand_in_worker._create_task_executor() as executor:
-        assert executor.submit(read_niceness_of_new_thread).result() == min(19, niceness + 15)
+        assert executor.submit(read_niceness_of_new_thread).result() == min(19, niceness + 10)
     assert os.nice(0) == niceness
 
 

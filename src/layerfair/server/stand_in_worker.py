@@ -33,6 +33,7 @@ from layerfair.server import stand_in_store
 from layerfair.server.model_context import ModelContext, open_model_context
 from layerfair.server.node import open_node
 from layerfair.server.references import store_targets
+from layerfair.server.stand_in_pause import RoundPause
 from layerfair.server.worker_counts import choose_stand_in_thread_count
 from layerfair.tensors import ModelSchema
 from layerfair.tls.contexts import reload_certificates
@@ -49,8 +50,8 @@ _RETRY_SECONDS = 0.2
 _MAX_RETRY_SECONDS = 60.0
 # The import of PyTorch and the computation run in a thread, and do not block the event loop.
 _MAX_BLOCKED_CPU_SECONDS = 60.0
-# A task gets a tenth of a core that a round's compute worker needs, and all of an idle one.
-_NICE_INCREMENT = 15
+# Below acknowledgements and compute workers. A task still gets a tenth of a busy core.
+_NICE_INCREMENT = 10
 
 
 async def supervise_stand_in_worker(context: ModelContext) -> None:
@@ -90,7 +91,8 @@ async def _serve_tasks(
     node = open_node(config, table, reserved_bytes)
     store = open_model_store(node.metadata, model_name)
     context = open_model_context(node, schema, schema_version, store)
-    runner = await asyncio.to_thread(_create_runner, config)
+    pause = RoundPause()
+    runner = await asyncio.to_thread(_create_runner, config, pause)
     loop, executor = asyncio.get_running_loop(), _create_task_executor()
 
     async def complete_tasks() -> None:
@@ -120,7 +122,11 @@ async def _serve_tasks(
             await asyncio.to_thread(store.store_result, result, b"")
 
     await gather_or_cancel(
-        [repeat_forever(complete_tasks, _RETRY_SECONDS), reload_certificates(config)]
+        [
+            repeat_forever(complete_tasks, _RETRY_SECONDS),
+            repeat_forever(partial(pause.watch_rounds, store), _RETRY_SECONDS),
+            reload_certificates(config),
+        ]
     )
 
 
@@ -132,13 +138,14 @@ def _create_task_executor() -> ThreadPoolExecutor:
     return ThreadPoolExecutor(1, initializer=os.nice, initargs=(_NICE_INCREMENT,))
 
 
-def _create_runner(config: ServerConfig) -> "TaskRunner":
+def _create_runner(config: ServerConfig, pause: RoundPause) -> "TaskRunner":
     import torch
 
+    from layerfair.torch.worker.solver import TaskSolver
     from layerfair.torch.worker.task_runner import TaskRunner
 
     torch.set_num_threads(choose_stand_in_thread_count(config))
-    return TaskRunner()
+    return TaskRunner(TaskSolver(before_forward=pause.wait_until_resumed))
 
 
 @dataclass(frozen=True)

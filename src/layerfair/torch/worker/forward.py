@@ -1,7 +1,7 @@
 """A published version's forward and backward pass, from a PyTorch module or the model's program."""
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -95,6 +95,10 @@ def open_program_forward(model: Model) -> Iterator[Forward]:
         program.compute_outputs, weights, look_up_operator=get_worker_operator
     )
     yield partial(_run_forward, compute_outputs, parameters)
+
+
+def open_forward(module: nn.Module | None, model: Model) -> AbstractContextManager[Forward]:
+    return open_program_forward(model) if module is None else open_module_forward(module, model)
 
 
 def measure_member_bytes(model: Model) -> int | None:

@@ -26,7 +26,7 @@ from layerfair.protocol.stand_in_tasks import (
     StandInResult,
     StandInTask,
 )
-from layerfair.torch.worker.forward import open_module_forward, open_program_forward
+from layerfair.torch.worker.forward import open_forward
 from layerfair.torch.worker.solver import TaskSolver
 from layerfair.torch.worker.task_runner import TaskRunner
 
@@ -88,7 +88,7 @@ def _check_model(client: Client, module: nn.Module | None) -> None:
         raise InvalidModelError(
             "the model file has no program; pass the model, as in --model package.module:create"
         )
-    with open_program_forward(model) if module is None else open_module_forward(module, model):
+    with open_forward(module, model):
         pass
 
 

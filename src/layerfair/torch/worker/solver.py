@@ -2,10 +2,12 @@
 
 import logging
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 from torch import nn
 
 from layerfair.client import Model
@@ -14,8 +16,9 @@ from layerfair.errors import InvalidUpdateError
 from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.protocol.stand_in_tasks import MAX_REFERENCE_COUNT, StandInResult, StandInTask
 from layerfair.tensors.gradients import Delta
-from layerfair.tensors.reference_file import Reference, decode_reference
+from layerfair.tensors.reference_file import Inputs, Reference, decode_reference
 from layerfair.tensors.stand_in import (
+    Backward,
     Forward,
     MapFunction,
     compute_missing_targets,
@@ -28,7 +31,7 @@ from layerfair.tensors.stand_in_targets import (
     decode_targets,
     encode_targets,
 )
-from layerfair.torch.worker.forward import open_module_forward, open_program_forward
+from layerfair.torch.worker.forward import open_forward
 from layerfair.torch.worker.threads import open_program_map, open_thread_map
 
 logger = logging.getLogger("layerfair.worker")
@@ -45,6 +48,8 @@ class TaskSolver:
     """
 
     module: nn.Module | None = None
+    # May block, to pause the work. It is called from any thread.
+    before_forward: Callable[[], None] = lambda: None
     _references: dict[str, Reference] = field(default_factory=dict)
     _targets: dict[str, Targets] = field(default_factory=dict)
     # By member, `_get_file_ids` of the task for which its files were read.
@@ -183,10 +188,14 @@ class TaskSolver:
         """A module's own code need not be thread-safe."""
         return open_program_map(model) if self.module is None else nullcontext(map)
 
-    def _open_forward(self, model: Model) -> AbstractContextManager[Forward]:
-        if self.module is None:
-            return open_program_forward(model)
-        return open_module_forward(self.module, model)
+    @contextmanager
+    def _open_forward(self, model: Model) -> Iterator[Forward]:
+        def run_forward(inputs: Inputs) -> tuple[NDArray[Any], Backward]:
+            self.before_forward()
+            return forward(inputs)
+
+        with open_forward(self.module, model) as forward:
+            yield run_forward
 
 
 def _get_file_ids(task: StandInTask, member_id: str) -> tuple[str | None, ...]:
