@@ -121,10 +121,13 @@ async def _serve_tasks(
             result = StandInResult(summary, task.digest, task.revocation_token, (), (*failed_ids,))
             await asyncio.to_thread(store.store_result, result, b"")
 
+    async def watch_rounds() -> None:
+        await pause.watch_rounds(store)
+
     await gather_or_cancel(
         [
             repeat_forever(complete_tasks, _RETRY_SECONDS),
-            repeat_forever(partial(pause.watch_rounds, store), _RETRY_SECONDS),
+            repeat_forever(watch_rounds, _RETRY_SECONDS),
             reload_certificates(config),
         ]
     )
