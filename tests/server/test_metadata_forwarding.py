@@ -14,6 +14,16 @@ from layerfair.rounds import keys
 from layerfair.server.metadata_forwarding import MIN_MEMBER_COUNT
 
 
+def list_mergers(server):
+    """Return the other processes that hold a connection to the control process's port."""
+    port = server.config.address.control_port
+    return [
+        process
+        for process in get_control_process(server).children(recursive=True)
+        if any(connection.laddr.port == port for connection in process.net_connections())
+    ]
+
+
 def test_updates_to_all_servers_share_revisions_and_survive_each_merger(tmp_path):
     with start_cluster(
         tmp_path, server_count=3, member_count=MIN_MEMBER_COUNT, round_seconds=3600
@@ -39,6 +49,11 @@ def test_updates_to_all_servers_share_revisions_and_survive_each_merger(tmp_path
             ]
             return set.intersection(*revisions)
 
+        wait_until(have_servers_shared_a_revision, timeout=120, interval=1.5)
+        mergers = [process for server in cluster.servers for process in list_mergers(server)]
+        assert mergers
+        for process in mergers:
+            process.kill()
         wait_until(have_servers_shared_a_revision, timeout=120, interval=1.5)
         for server in cluster.servers:  # One of them leads, unless the leadership moves.
             process = get_control_process(server)

@@ -93,6 +93,7 @@ async def test_transaction_that_succeeds_on_one_member_is_not_acknowledged(
     damaged, intact, *_ = (cluster := await start_metadata_cluster(server_count)).servers
     async with damage_first_server(cluster) as revision, connect(damaged) as store:
         await assert_contradicted(lambda: store.read(KEY))
+        await assert_contradicted(lambda: store.read(Range(KEY, True, known_count=0)))
         transaction = Transaction({KEY: revision ^ 1}, {"saved": b"1"})
         await assert_contradicted(lambda: store.commit(transaction))
         assert await read_member_value(damaged, "saved") == b"1"
