@@ -39,7 +39,8 @@ Seconds of solves, passes and replans, in three alternating runs, each verified 
 | 0.80, 1.14, 0.80 | 0.92, 0.75, 0.79 | 0.57, 0.66, 0.59 |
 
 **Cost:** a pass takes N² requests instead of N. Without a delay, with 80 live members and five servers on four cores, the first version was slower in its one pair of runs:
-0.29 and 0.48 s against 0.24 and 0.19. The readiness requests were removed and small passes got fewer tasks afterwards, and that case was not measured again.
+0.29 and 0.48 s against 0.24 and 0.19. The final version is slower there too. With 20 live members and 1M values, in three alternating runs of four rounds, first rounds took 0.15-0.20 s
+against 0.08-0.12, and later ones 0.05-0.12 s against 0.03-0.08.
 
 ## What stands in the way
 

@@ -1,6 +1,7 @@
 """Passes on real shards: increments, their saved sums, and the rows that a worker keeps open."""
 
 import os
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -95,6 +96,20 @@ async def test_increment_reads_only_its_rows_and_equals_the_whole_sum(
         others = [[sums[0] @ sums[1], sums[0] @ sums[0]], [0, sums[1] @ sums[1]]]
         expected = np.hstack([sums @ rows.T, others])
         np.testing.assert_allclose(products[index], expected, atol=1e-6 * expected.max())
+
+
+@pytest.mark.parametrize("server", [False, True], indirect=True)
+async def test_sums_have_the_same_bits_whichever_rows_another_layer_adds(server):
+    """Tied tensors need that to get equal steps."""
+    await server.save_sums()
+    step = replace(server.create_increment([1, 2, 4, 7, 10]), bit_count=32, is_candidate=True)
+    neighbour, results = server.create_increment([0, 3, 5, 8, 9]), []
+    for steps in ({1: step}, {0: neighbour, 1: step}):
+        tile_indexes = range(len(server.worker.tiling.tiles))
+        results.append(await combine_tiles(server.worker, server.rows, steps, tile_indexes))
+    assert any(len({p.tensor.name for p in tile}) == 2 for tile in server.worker.tiling.tiles)
+    assert all(results[0].payloads.values())
+    assert results[0].payloads == results[1].payloads != {}
 
 
 async def test_corrupt_saved_sum_fails_the_pass(server):
