@@ -58,6 +58,18 @@ async def test_returned_server_builds_the_model_and_computes_from_the_next_round
     assert (await coordinator.run_pass()).owner_indexes == ALL_INDEXES
 
 
+@pytest.mark.parametrize(
+    ("remaining_seconds", "expected"), [(500, (0, 1, 2, 4)), (60, OTHER_INDEXES)]
+)
+async def test_servers_change_only_while_the_close_is_distant(remaining_seconds, expected):
+    (coordinator := Coordinator()).table.mark_down(4)
+    await coordinator.run_pass()
+    coordinator.set_health(4)
+    coordinator.set_health(3, slow_resources=("cpu",))
+    coordinator.round_servers.schedule_close(remaining_seconds)
+    assert (await coordinator.run_pass()).owner_indexes == expected
+
+
 async def test_returned_server_computes_at_once_if_a_majority_needs_it():
     coordinator = Coordinator()
     for index in (3, 4):

@@ -1,8 +1,9 @@
-"""Choose the servers of a job. A large round keeps those with which it began.
+"""Choose the servers of a job. Near its close, a large round keeps those that it has.
 
 Changing them moves tiles, sketches and Gram matrices. Measurements: journal/round-servers.md.
 """
 
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -13,6 +14,8 @@ from layerfair.tensors import ModelSchema
 
 # Of all rows on one server. Moving less takes about as long as confirming that a server is slow.
 _MIN_RETAINED_BYTES = 256 << 20
+# With this much time until the close, the open round's passes complete a change of servers.
+_MIN_CHANGE_SECONDS = 120.0
 
 
 @dataclass
@@ -21,6 +24,11 @@ class RoundServers:
 
     _server_indexes: tuple[int, ...] = ()
     _owner_indexes: tuple[int, ...] = ()
+    _changeable_until: float = 0.0
+
+    def schedule_close(self, remaining_seconds: float) -> None:
+        """State that the open round lasts for at least `remaining_seconds`."""
+        self._changeable_until = time.monotonic() + remaining_seconds - _MIN_CHANGE_SECONDS
 
     def record_job(
         self,
@@ -54,7 +62,8 @@ class RoundServers:
         eligible = self.list_eligible(table, roles)
         servers = tuple(filter(eligible.__contains__, self._server_indexes))
         owners = [index for index in self._owner_indexes if index in eligible]
-        if own_index not in servers or len(owners) < table.majority_count:
+        is_changeable = time.monotonic() < self._changeable_until
+        if is_changeable or own_index not in servers or len(owners) < table.majority_count:
             servers = roles.participant_indexes
             owners = list(servers)
         complete = tuple(index for index in owners if table.get_health(index).is_complete)

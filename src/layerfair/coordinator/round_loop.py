@@ -201,6 +201,8 @@ class Coordinator:
             if decide_action(state, open_seconds, published_seconds).action != "wait":
                 return
             await self._guard_check.close_round_if_regressed(state, state_snapshot, open_seconds)
+            if not state.has_closed_round:
+                self._round_servers.schedule_close(state.settings.round_seconds - open_seconds)
             await self._precomputer.start_pass_if_due(state, open_seconds)
             if await self._wait_for_trigger(
                 state, revision, open_seconds, published_seconds
