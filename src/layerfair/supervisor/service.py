@@ -170,6 +170,8 @@ class _Supervisor:
 
     async def check_database(self) -> None:
         if scrubber := self._scrubber:
+            # Once a new file is checked, nothing else would start its comparison.
+            self._condition.is_comparison_due |= scrubber.file_check.is_malformed() is None
             with suppress(OSError):  # `_scrub_files` reports an unreadable file.
                 await scrubber.file_check.check_file()
 
