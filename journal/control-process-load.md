@@ -64,6 +64,8 @@ transfers, but changes the argument by which a damaged member is detected. While
 
 ## What remains
 
+One run of 7bb3b445 on nine machines had no change of the coordinator, and no timeout of a merged request. One run cannot show that none occurs.
+
 - Planning, the close and the commit still run on the event loop.
 - A stalled disk under etcd's leader stops the metadata of all servers until it ends or the leadership moves.
 - A worker stops merging after one timeout, even if the cause is such a stall.

@@ -44,7 +44,12 @@ With one worker a server, about 50 queued requests had already shared each build
 
 ## What remains
 
-- A worker's first request for a round reads all of it. With 36 workers that is 2% of the requests, so it decides the p99.
+The goal of 1 s is missed. In one run of 7bb3b445 on nine machines, the status had a p50 of 0.6 s and a p99 of 2.0-2.3 s, and reports 0.6 s and 1.9-2.1 s.
+About half of the requests over 1.2 s fell in three or four intervals of 5 s, which were the same for both routes and all load machines. So something
+that all servers share stalls, probably the metadata. Its cause was not traced.
+
+- By the code, a worker that has not seen a credential authenticates it before it reads the status, which doubles that request's round trips.
+- A worker's first request for a round reads all of it. With 36 workers, that alone is 2% of the requests.
 - With `report_visibility = "named"`, each revision is still built whole.
 - The rest of a build is mostly sorting each column again.
 - The status of a deployment whose current release is a recent version still builds that release's report after each late evaluation.
