@@ -21,9 +21,9 @@ from layerfair.storage.network import ShardNetwork
 from layerfair.storage.scratch import Scratch
 from layerfair.tensors.tiles import Piece
 
-# A group costs one request to every server. TCP restarts its slow start after a pause, so a step
-# is spread over the connections that `rpc/streams.py` keeps open. Each doubling saves a round trip.
-CONCURRENT_GROUP_COUNT = 8
+# A group costs one request to every server. In TCP's slow start, each doubling of the connections
+# saves a round trip. `rpc/streams.py` keeps eight open, and the checkpoint and repairs need two.
+CONCURRENT_GROUP_COUNT = 6
 _MIN_GROUP_BYTES = 128 << 10
 _MAX_GROUP_BYTES = 8 << 20
 
