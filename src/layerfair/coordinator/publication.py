@@ -88,8 +88,14 @@ async def publish_closed_round(
         async with declare_intent(term.metadata, *references, spare_ids=spare_ids) as intent:
             await _store_round(term, job, state, state_snapshot, await result, intent)
 
-    # After a failed stage, the next attempt does not wait for the intent's abort.
-    await gather_or_cancel([compute_round(), store_round()])
+    storing = asyncio.create_task(store_round())
+    try:
+        await gather_or_cancel([compute_round(), asyncio.shield(storing)])
+    finally:
+        # After a failed stage, the intent is aborted in the background. Cancelling its declaration
+        # would leave it until its timeout.
+        if not result.cancel():
+            storing.cancel()
 
 
 async def _store_round(
