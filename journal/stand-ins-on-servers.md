@@ -16,7 +16,7 @@ built, so the others have reasons and no measurements. Members then still sent t
 The graph has a fixed batch of 128 rows, so it has no symbolic sizes. It is in the header of every version, like the list of tied tensors.
 Provisioning, backups, moves, exports and model replacement therefore needed no new state.
 
-The worker has a normal priority and half of the cores. With a niceness of 10, it would get a tenth of a busy server's share, and deliver old rows.
+The worker has a normal priority and half of the cores. With a niceness of 10, it would get a tenth of a busy server's share, and deliver old rows. It [has since yielded](stand-in-speed.md#priority) to the rounds.
 
 ## Where the row is stored
 
