@@ -32,3 +32,11 @@ Seeds 1 to 16 with six steps each passed on commit 585920e, with etcd 3.4.23, on
 | Killed servers | 144 |
 | Verified receipts, models | 4,977, 1,244 |
 | Requests with a revoked credential that were refused | 20,137 |
+
+## Models and erasures
+
+`ModelChain` adds, promotes, pauses and retires models, and enrols, revokes and erases members, between backups, restores and moves. A server crash overlaps each step.
+It finishes the erasures by pausing every model, and then searches a new backup and the responses for the IDs. It does not search the data directories.
+
+Seed 1 passed twice, with 14 steps, 26 killed servers and 148 comparisons of earlier reports, and found no bug. The first run's promotion was refused for lack of a release,
+so the chain now makes one. Seeds 2 to 4 were stopped unfinished after 19 minutes on overloaded cores, without a failure.
