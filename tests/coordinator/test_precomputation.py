@@ -36,7 +36,7 @@ def test_few_updates_remain_at_the_close(is_closed_by_timer, update_count, secon
     passes = simulate_round(*settings, rate, update_count, seconds)
     assert len(passes) <= update_count // 192 + 5
     assert passes[-1][0] <= seconds + 0.5
-    assert update_count - passes[-1][1] <= 3 * rate + 1
+    assert update_count - passes[-1][1] <= max(3 * rate, 1 if is_closed_by_timer else 24)
 
 
 @pytest.mark.parametrize("min_updates", [1, 400])
@@ -44,6 +44,12 @@ def test_overdue_round_has_computed_all_updates(min_updates):
     passes = simulate_round(0, min_updates, 10, 399, 120)
     assert passes[-1][1] == 399
     assert len(passes) <= 7
+
+
+def test_no_pass_starts_for_the_last_few_updates_unless_they_are_late():
+    schedule = PassSchedule(0.0).record_pass(1987, 90, 91)
+    assert schedule.count_required_updates(94, 0, min_updates=2000) > 13
+    assert schedule.count_required_updates(101, 0, min_updates=2000) < 13
 
 
 def test_only_fast_arrivals_past_min_updates_rule_out_the_final_pass():

@@ -12,10 +12,12 @@ _BATCH_ROWS = 192
 _PROGRESS_SHARE = 2 / 3
 # A pass's fixed cost is about that of this many new rows.
 _FIXED_COST_ROWS = 100
+# These add less to the last pass than a wait for another one would, whose close is unpredictable.
+_MAX_LAST_ROWS = 24
 _NEAR_CLOSE_SECONDS = 30.0
 # From the read of a round's admissions to its close, between sites.
 _CLOSE_SECONDS = 0.3
-# The interval between passes in a round that could close but stays open, as during a pause.
+# The interval between passes in a round that is about to close but stays open, as in a pause.
 _OVERDUE_SECONDS = 10.0
 
 
@@ -49,6 +51,8 @@ class PassSchedule:
         missing_count = min_updates - self.update_count
         if remaining <= 0 and missing_count <= 0:
             return 1 if min(elapsed, -remaining) >= _OVERDUE_SECONDS else _BATCH_ROWS
+        if remaining <= 0 and missing_count <= _MAX_LAST_ROWS and elapsed < _OVERDUE_SECONDS:
+            return _BATCH_ROWS
         duration = self.fixed_seconds * (1 + self.update_rate * elapsed / _FIXED_COST_ROWS)
         close_seconds = remaining
         if missing_count > 0:
