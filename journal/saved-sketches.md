@@ -10,7 +10,7 @@ reading and sketching were 37% of the workers' samples.
 
 A pass appends its new rows' sketches to files in `scratch/sketches/`, one for each tile and layer. Later passes decode them, and read
 only the rows whose record is missing or fails its checksum. The last pass of a round saves nothing, so a round with one pass writes
-no file. Solving deletes the files. They take 5.7 MB a row on the reference load, over all servers.
+no file. Solving deletes the files ([now after a delay](gram-pipeline.md)). They take 5.7 MB a row on the reference load, over all servers.
 
 | Option | Decision |
 |---|---|
