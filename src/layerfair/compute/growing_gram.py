@@ -55,7 +55,7 @@ def narrow_entries(entries: Entries) -> Entries:
 
 def sum_entries(parts: Sequence[Entries], entry_count: int) -> Entries:
     """Sum in float64 and in order, so that the result does not depend on timing."""
-    total: Entries = np.empty(entry_count, np.float32)
+    total: Entries = np.zeros(entry_count, np.float32)
     for batch in split_rows(entry_count, 1, _BATCH_ENTRY_COUNT):
         sums = np.zeros(batch.stop - batch.start)
         for part in parts:
