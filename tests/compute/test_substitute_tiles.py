@@ -37,7 +37,7 @@ class RecordingPool:
             raise UnavailableError("a source failed")
         self.fetch_counts.update(rows.keys())
         self.may_save_stripes = arguments[-1]
-        return None
+        return 0
 
     def allow_tasks(self, task_count):
         for _ in range(task_count):

@@ -87,7 +87,8 @@ async def test_one_failure_reads_one_parity_record_for_each_lost_tile(tmp_path):
     worker.network.table.mark_down(8)
     tile_indexes = assign_chunks(LAYOUT, tuple(range(8)))[0].substitute
     holders = await list_holders(worker, [reference.object_id])
-    await save_absent_tiles(worker, *holders, tile_indexes)
+    remote_counts = [await save_absent_tiles(worker, *holders, tile_indexes) for _ in range(2)]
+    assert remote_counts == [1, 0]
     is_parity = np.array(worker.network.fragment_indexes) >= LAYOUT.data_count
     assert is_parity.sum() == len(tile_indexes) > 0
 

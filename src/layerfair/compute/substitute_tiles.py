@@ -138,10 +138,13 @@ class SubstituteFetcher:
                 block[row_id] = holders[row_id]
                 byte_count += row_bytes[row_id]
             batch_bytes = self._task_bytes // _BATCHES_PER_TASK
-            await self._pool.run(
+            remote_count = await self._pool.run(
                 save_absent_tiles, block, unresponsive, tile_indexes, batch_bytes, may_save_stripes
             )
-            self._resize_tasks(byte_count, time.monotonic() - started_at)
+            if remote_count:  # Saved and local tiles show nothing about the links.
+                self._resize_tasks(
+                    byte_count * remote_count // len(block), time.monotonic() - started_at
+                )
             fetched_ids.update(block)
             substitutes.prefetching_ids.difference_update(block)
             substitutes.notify_waiters()

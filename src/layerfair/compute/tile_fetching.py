@@ -83,8 +83,11 @@ async def save_absent_tiles(
     tile_indexes: Sequence[int],
     batch_bytes: int = MIN_BATCH_BYTES,
     may_save_stripes: bool = True,
-) -> None:
-    """A worker task. Save these tiles of the rows in `holders`, unless the disk is too full."""
+) -> int:
+    """A worker task. Save these tiles of the rows in `holders`, unless the disk is too full.
+
+    Return the number of rows that were fetched from other servers, with no extra shard here.
+    """
     layout, own_index, tiles_by_row = worker.layout, worker.network.server_index, {}
     can_save_stripes = may_save_stripes and can_save_tiles(
         worker, holders, len(_expand_to_stripes(layout, tile_indexes))
@@ -101,11 +104,16 @@ async def save_absent_tiles(
             stripe_tiles = _expand_to_stripes(layout, absent)
             absent = _list_absent_tiles(worker, row_id, local_shards, stripe_tiles)
         tiles_by_row[row_id] = absent
-    if can_save_tiles(worker, holders, len(tile_indexes)):
-        reader = ObjectReader(worker.network, holders, unresponsive_servers)
-        await fetch_tiles(
-            worker, reader, tiles_by_row, lambda *row: save_tiles(worker, *row), batch_bytes
-        )
+    if not can_save_tiles(worker, holders, len(tile_indexes)):
+        return 0
+    reader = ObjectReader(worker.network, holders, unresponsive_servers)
+    await fetch_tiles(
+        worker, reader, tiles_by_row, lambda *row: save_tiles(worker, *row), batch_bytes
+    )
+    return sum(
+        bool(tiles) and not any(server == own_index != shard for server, shard in holders[row_id])
+        for row_id, tiles in tiles_by_row.items()
+    )
 
 
 def _expand_to_stripes(layout: Layout, tile_indexes: Sequence[int]) -> list[int]:
