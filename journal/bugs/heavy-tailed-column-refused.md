@@ -19,6 +19,7 @@ Refused columns of 400, in percent, for 5 members of about 200 or 3,000 rows and
 | Gamma on 5% of the rows and otherwise 0, the same | 100 | 18-100 |
 | Any of these, one value that multiplies it by 1,000 | 100 | 100 |
 
+- **Later:** The limit [returned to 10](signed-column-hides-wrong-unit.md) for signed values and totals.
 - **Cost:** In a column that looks heavy-tailed, one value can raise the published deviation up to 100 times, and can be estimated from it.
 - **Rejected:** A limit that grew with both signs up to 270 refused more genuine columns of five members (3-5%), and passed more errors among 20.
   Omitting or capping the extreme member's values: the result would no longer be that of all rows.

@@ -2,6 +2,7 @@
 
 import itertools
 import statistics
+from contextlib import suppress
 
 import numpy as np
 import pandas as pd
@@ -273,6 +274,33 @@ def test_heavy_tail_is_rarely_refused(member_count):
 )
 def test_heavy_tail_excuses_neither_an_implausible_value_nor_a_wrong_unit(change, min_count):
     assert count_refusals(5, change) >= min_count
+
+
+@pytest.mark.parametrize(
+    ("distribution", "location", "scale", "change"),
+    [
+        *(("normal", mean, 50, lambda x: 100 * x) for mean in (0, 0.3, 0.6)),
+        ("normal", 0, 50, lambda x: np.append(x, 600_000)),
+        ("lognormal", 3, 1.3, lambda x: np.append(x, x.sum())),
+    ],
+)
+def test_dissimilar_members_excuse_no_error_in_a_signed_column_and_no_total(
+    distribution, location, scale, change
+):
+    draw_values = getattr(np.random.default_rng(0), distribution)
+    for _ in range(20):
+        first, *others = draw_values(location, scale, (5, 20_000)) * np.c_[[1, 0.7, 1, 1.3, 1.6]]
+        with pytest.raises(RequestError, match="multiply the other members"):
+            pool_tables([{"x": x} for x in (change(first), *others)], numeric_columns=["x"])
+
+
+@mark_known_issue("signed values whose sum is just above their norm look like one extreme value")
+def test_wrong_unit_in_a_column_with_a_small_mean_is_always_refused():
+    tables = [{"x": scale * np.resize([1.2, -0.8], 400)} for scale in (0.7, 1, 1.3, 1.6)]
+    tables.append({"x": 100 * np.resize([1.06, -0.94], 400)})
+    with suppress(RequestError):
+        result = pool_tables(tables, numeric_columns=["x"])
+        check_promise(not result.numeric, "a member's cents were pooled with the others' dollars")
 
 
 @mark_known_issue("the moments cannot tell the most extreme draws of a heavy tail from an error")
