@@ -155,6 +155,12 @@ def test_decimal_mark_is_decided_across_blocks_and_by_other_columns(tmp_path):
         (["1.085;03.2024", "1.102;12.2024"], None),
         (["1.085;10.45", "1.102;23.59"], None),
         (["1.085;12.75", "1.102;3,20"], None),
+        # Thousands beside industry codes, months of birth, or one typing error.
+        (["45.000;47.91", "52.300;64.19"], None),
+        (["45.000;12.98", "52.300;03.75"], None),
+        (["5.609;47.91", "850;64.19", "12.400;1.11"], None),
+        (["5.609;7", "850;7", "12.431;7", "12.5;7", "7.215;7"], None),
+        (["1.085;12.75", "0;3.20"], [1.085, 0]),
     ],
 )
 def test_three_decimals_are_read_if_the_table_shows_its_mark(tmp_path, rows, expected):

@@ -249,6 +249,21 @@ def test_record_that_has_only_a_name_is_read(tmp_path):
     check_promise(len(rows) == 7, "the table was refused")
 
 
+@mark_known_issue("an unlabeled median is also a plausible record")
+def test_unlabeled_footer_with_a_median_is_no_record(tmp_path):
+    rows = [[100 + i, i**2 + 0.25, i % 7, "web", "rent"] for i in range(201)]
+    path = write_rows(tmp_path, [HEADER, *rows, ["", 10_000.25, "", "", ""]], ",")
+    with suppress(ConfigurationError):
+        check_promise(len(read_table(path, ["amount"])) == 201, "the median counts as a record")
+
+
+@mark_known_issue("codes such as 1.11 and 47.91 look like amounts with a decimal point")
+def test_thousands_beside_codes_of_varying_width_are_no_decimals(tmp_path):
+    path = write_rows(tmp_path, [["income", "code"], ["45.000", "47.91"], ["52.300", "1.11"]], ";")
+    with suppress(ConfigurationError):
+        check_promise(read_table(path, ["income"])["income"].max() == 52_300, "it is read as 52.3")
+
+
 def test_row_of_means_is_refused(tmp_path):
     rows = [[100 + i, i * 37 % 90 + 0.25, i % 7, "web", "rent"] for i in range(200)]
     means = np.mean([row[1:3] for row in rows], axis=0).round(2).tolist()

@@ -71,14 +71,25 @@ def _has_decimal_points(cells: Sequence[str]) -> bool:
     kinds = {_classify_number(cell.translate(_DIGIT_CLASSES)) for cell in cells}
     # A workbook's number is displayed with a point in every locale.
     texts = [cell for cell in cells if not isinstance(cell, NumberCell)]
-    return not kinds & {_Kind.COMMA, _Kind.INVALID} and any(map(_CENTS.search, texts))
+    if kinds & {_Kind.COMMA, _Kind.INVALID} or not any(map(_CENTS.search, texts)):
+        return False
+    # Unlike amounts, industry codes such as 47.91 and months such as 03.75 have a fixed width.
+    return len({text.strip().lstrip("-").index(".") for text in texts if "." in text}) > 1
+
+
+def _may_have_thousands(cells: Sequence[str]) -> bool:
+    """Return whether the cells have only integers such as 850 beside numbers such as 5.609."""
+    kinds = {_classify_number(cell.translate(_DIGIT_CLASSES)) for cell in cells if cell != "0"}
+    return {_Kind.AMBIGUOUS, _Kind.INTEGER} <= kinds and _Kind.POINT not in kinds
 
 
 def may_be_localized(columns: Sequence[Sequence[str]], delimiter: str | None) -> bool:
     """Return whether a sample of all columns, also unrequested ones, leaves the point in doubt."""
     if any(map(_has_decimal_commas, columns)):
         return True
-    return delimiter != "," and not any(map(_has_decimal_points, columns))
+    return delimiter != "," and (
+        not any(map(_has_decimal_points, columns)) or any(map(_may_have_thousands, columns))
+    )
 
 
 def _convert_numbers(text: str, is_selected: NDArray[np.bool_], decimal: str) -> NDArray[Any]:
@@ -166,7 +177,11 @@ def choose_decimal_mark(columns: Sequence[NumberColumn], is_localized: bool) -> 
         return "."
     problem = "is ambiguous; name the decimal mark with --decimal or decimal="
     # A writer that omits trailing zeros explains a single decisive cell, such as 2.59 for 2.590.
-    is_trimmed = not any(column.has_ambiguous_zeros for column in columns)
+    # It would rarely write an integer, whereas a column of thousands has those below 1000.
+    is_trimmed = not any(
+        column.has_ambiguous_zeros or {_Kind.AMBIGUOUS, _Kind.INTEGER} <= column.counts.keys()
+        for column in columns
+    )
     if counts[_Kind.POINT] and counts[_Kind.COMMA]:
         examples = [
             next(f"{c.examples[kind][1]!r:.40} in {c.name!r}" for c in columns if c.counts[kind])
