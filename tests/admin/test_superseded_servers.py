@@ -3,6 +3,7 @@
 import base64
 import errno
 import json
+import socket
 from contextlib import ExitStack, closing
 from dataclasses import replace
 
@@ -97,6 +98,21 @@ def test_restore_finds_and_seals_running_servers_through_https_proxy(
         run_command(None, "backup", "restore", *arguments, "--seal-running")
         assert proxy.uploaded_bytes > probe_bytes
     monkeypatch.delenv("HTTPS_PROXY")
+    assert get_status_code(cluster, cluster.admin_kit) == 503
+
+
+def test_restore_finds_and_seals_running_servers_that_https_proxy_cannot_reach(
+    cluster, tmp_path, monkeypatch
+):
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    arguments = (tmp_path / "backup", "--from", cluster.directory, "--directory", tmp_path / "new")
+    with socket.socket() as refusing_socket, monkeypatch.context() as patch:
+        refusing_socket.bind(("127.0.0.1", 0))
+        for name in ("https_proxy", "no_proxy", "NO_PROXY"):
+            patch.delenv(name, raising=False)
+        patch.setenv("HTTPS_PROXY", f"http://127.0.0.1:{refusing_socket.getsockname()[1]}")
+        assert "still runs" in run_command(None, "backup", "restore", *arguments, expected_code=1)
+        run_command(None, "backup", "restore", *arguments, "--seal-running")
     assert get_status_code(cluster, cluster.admin_kit) == 503
 
 

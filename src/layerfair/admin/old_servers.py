@@ -5,6 +5,8 @@ from collections.abc import Container
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import aiohttp
+
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair.admin.kit_record import read_record
 from layerfair.admin.successor import list_old_urls
@@ -51,16 +53,15 @@ def seal_reachable_servers(
     The new servers seal it.
     """
 
-    proxies = {url: select_proxy(urlsplit(url)) for url in order.old_urls}
+    async def send_order(session: aiohttp.ClientSession, url: str) -> SealResult | None:
+        proxy = select_proxy(urlsplit(url))
+        result = await send_seal_order(session, url, order, proxy.geturl()) if proxy else None
+        # A proxy for the internet may not reach the server.
+        return result or await send_seal_order(session, url, order)
 
     async def send_to_all() -> list[SealResult | None]:
         async with open_seal_session(ca_path, revoked_serials) as session:
-            return await gather_or_cancel(
-                send_seal_order(
-                    session, url, order, proxy.geturl() if (proxy := proxies[url]) else None
-                )
-                for url in order.old_urls
-            )
+            return await gather_or_cancel(send_order(session, url) for url in order.old_urls)
 
     results = zip(order.old_urls, asyncio.run(send_to_all()), strict=True)
     return {url: result for url, result in results if result}

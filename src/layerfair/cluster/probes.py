@@ -4,17 +4,26 @@ import ssl
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from http.client import HTTPException
+from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
+from urllib.parse import urlsplit
 
-from layerfair.client.connection import create_http_connection
+from layerfair.client.connection import create_http_connection, select_proxy
 
 _PROBE_TIMEOUT_SECONDS = 10.0
 
 
 def _probe_server(url: str, ca_path: Path, is_readiness_required: bool) -> bool:
     context = ssl.create_default_context(cafile=ca_path)
-    connection = create_http_connection(url, context, _PROBE_TIMEOUT_SECONDS)
+    connections = [create_http_connection(url, context, _PROBE_TIMEOUT_SECONDS)]
+    if select_proxy(server := urlsplit(url)):  # A proxy for the internet may not reach the server.
+        connections.append(
+            HTTPSConnection(server.netloc, timeout=_PROBE_TIMEOUT_SECONDS, context=context)
+        )
+    return any(_probe_connection(connection, is_readiness_required) for connection in connections)
+
+
+def _probe_connection(connection: HTTPSConnection, is_readiness_required: bool) -> bool:
     with closing(connection):
         try:
             connection.connect()
