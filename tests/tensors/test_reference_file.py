@@ -1,3 +1,5 @@
+from unittest import mock
+
 import ml_dtypes
 import numpy as np
 import pytest
@@ -115,6 +117,15 @@ def test_frequent_code_stays_exact_beside_a_feature_of_many_codes():
     codes = np.concatenate([np.full(300, 437), np.arange(100, 900, 16).repeat(14)])
     rows = np.column_stack([codes, draw_normal(900)[codes], draw_normal(1000)])
     assert 437 in build_reference({"x": rows}, "values").quantiles["x"][:, 0]
+
+
+def test_wide_table_of_few_customers_is_not_sorted_for_each_pair_of_columns(monkeypatch):
+    generator = np.random.default_rng(0)
+    attributes = generator.integers(40, 900, (60, 100))[generator.integers(60, size=1000)]
+    rows = np.column_stack([attributes, draw_normal(1000)])
+    monkeypatch.setattr(np, "unique", find_unique := mock.Mock(wraps=np.unique))
+    build_reference({"x": rows}, "values")
+    assert sum("axis" in call.kwargs for call in find_unique.call_args_list) < 10
 
 
 def test_rare_categories_are_drawn_but_no_rare_amount_is_exact():

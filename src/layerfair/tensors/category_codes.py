@@ -90,28 +90,27 @@ class CodeDetector:
         return is_code
 
     @cached_property
-    def _keys(self) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
-        """The columns that may identify customers, and whether most of their values repeat."""
+    def _keys(self) -> tuple[NDArray[np.intp], Floats, NDArray[np.bool_]]:
+        """The indexes and values of the columns that may identify customers, and which repeat."""
         is_repeat = self._sorted_columns[1:] == self._sorted_columns[:-1]
         value_counts = np.isfinite(self._sorted_columns).sum(axis=0) - is_repeat.sum(axis=0)
         is_key = (value_counts >= _MIN_KEY_VALUE_COUNT) & is_repeat.any(axis=0)
         indexes = np.flatnonzero(is_key)[:_MAX_KEY_COLUMN_COUNT]
         run_counts = (is_repeat[1:, indexes] & ~is_repeat[:-1, indexes]).sum(axis=0)
-        return indexes, 4 * run_counts >= value_counts[indexes]
+        return indexes, self._columns[:, indexes], 4 * run_counts >= value_counts[indexes]
 
     def _has_one_customer(self, index: int, value: float) -> bool:
         """Return whether all rows with `value` share an attribute such as an income."""
-        indexes, has_repeats = self._keys
-        keys = self._columns[:, indexes]
+        indexes, keys, has_repeats = self._keys
         is_selected = self._columns[:, index] == value
         is_equal = keys == (first := keys[is_selected.argmax()])
         is_shared = is_equal[is_selected].all(axis=0) & ~_is_small_whole(first) & (indexes != index)
         # In a continuous column, a value that other rows have too is a default, such as a 0.
         is_specific = has_repeats & (2 * is_equal.sum(axis=0) <= len(keys))
         is_shared &= is_specific | ~is_equal[~is_selected].any(axis=0)
-        codes = self._columns[:, index]
+        if not is_shared.any():
+            return False
         # A feature of the category itself, such as a merchant's risk, has one value for each code.
-        return any(
-            np.unique(np.column_stack([codes, key]), axis=0).shape[0] > len(np.unique(codes))
-            for key in keys.T[is_shared]
-        )
+        codes, keys = self._sorted_columns[:, index], keys[:, is_shared]
+        keys = keys[np.argsort(self._columns[:, index])]
+        return bool((keys[1:] != keys[:-1])[~(codes[1:] > codes[:-1])].any())
