@@ -11,6 +11,7 @@ from support.torch_models import adapter, create_cluster, evaluate, torch, train
 from layerfair import Client
 from layerfair.client import member
 from layerfair.client.errors import UpdateRefusedError
+from layerfair.client.state import StateFile
 from layerfair.errors import InvalidModelError
 
 
@@ -118,6 +119,35 @@ def test_an_interrupted_round_is_kept_or_repeated_whole(
         run_round()
         adapter.load_latest_model(kit_directory, model := create_model(), **options)
     assert torch.equal(model[2].bias, create_model()[2].bias + 1)
+
+
+def test_a_held_update_that_the_servers_have_keeps_its_round(tmp_path, monkeypatch):
+    def lose_acknowledgement(client, *arguments):
+        receipt = submit_file(client, *arguments)
+        if client.member_id == "a":
+            raise KeyboardInterrupt
+        return receipt
+
+    def close_round(model):
+        with Client(cluster.member_kits["b"]) as other_client:
+            publish_next_version(other_client)
+        train(model)
+
+    submit_file = Client.submit_file
+    monkeypatch.setattr("layerfair.torch.local_model.may_start_opacus", lambda: True)
+    with (
+        create_cluster(tmp_path, create_model()) as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        with monkeypatch.context() as patch:
+            patch.setattr(Client, "submit_file", lose_acknowledgement)
+            with pytest.raises(KeyboardInterrupt):
+                adapter.run_member(kit_directory, create_model(), close_round, evaluate, once=True)
+        client.fetch_model(after_version=1, timeout=60)
+        adapter.run_member(kit_directory, create_model(), train, evaluate, once=True)
+        # Without this record, a rollback to version 1 would keep that training's local tensors.
+        late_updates = StateFile(client.transport.state_directory, "late-updates.json").read()
+    assert dict(late_updates.get("rounds", ())) == {0: 2}
 
 
 def test_a_removed_setting_returns_to_its_default_in_a_later_loop(tmp_path):

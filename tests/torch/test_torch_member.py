@@ -132,9 +132,16 @@ for _ in layerfair.torch.iterate_rounds(kit_directory, model, lambda _: Evaluati
 """
 
 
-def test_a_killed_member_sends_its_update_without_training_again(tmp_path, monkeypatch):
-    # Unlike a plain member's program, the test process may have imported Opacus.
-    monkeypatch.setattr("layerfair.torch.local_model.may_start_opacus", lambda: False)
+RESTARTED_PROGRAM = """
+import sys, torch, layerfair.torch
+from layerfair import Evaluation
+
+model, evaluate = torch.nn.Linear(4, 4), lambda _: Evaluation(1, 1, 1)
+assert not list(layerfair.torch.iterate_rounds(sys.argv[1], model, evaluate, once=True))
+"""
+
+
+def test_a_killed_member_sends_its_update_without_training_again(tmp_path):
     model = nn.Linear(4, 4)
     with create_cluster(tmp_path, model, min_updates=2) as cluster:
         kit_directory, server = cluster.member_kits["a"], cluster.servers[0]
@@ -146,10 +153,11 @@ def test_a_killed_member_sends_its_update_without_training_again(tmp_path, monke
                 process.kill()
         server.resume()
         initial_weight = model.weight.detach().clone()
-        for member_id, expected_versions in (("a", []), ("b", [0])):
-            directory = cluster.member_kits[member_id]
-            versions = adapter.iterate_rounds(directory, model, lambda _: EVALUATION, once=True)
-            assert list(versions) == expected_versions
+        # Unlike a plain member's program, the test process may have imported Opacus.
+        subprocess.run([sys.executable, "-c", RESTARTED_PROGRAM, kit_directory], check=True)
+        other_kit = cluster.member_kits["b"]
+        versions = adapter.iterate_rounds(other_kit, model, lambda _: EVALUATION, once=True)
+        assert list(versions) == [0]
         with Client(kit_directory) as client:
             published = client.fetch_model(after_version=0, timeout=60)
             client.submit_evaluation(published, EVALUATION)

@@ -1,16 +1,19 @@
 """No update bypasses `add_noise`, and all runs together stay within a private `round_count`."""
 
 import copy
+import os
 import random
 import re
 import subprocess
 import sys
+import sysconfig
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
 from support.gradients import capture_uploads, compute_loss, create_model
+from support.known_issues import check_promise, mark_known_issue
 from support.torch_models import (
     FEATURES,
     LABELS,
@@ -333,6 +336,33 @@ def test_opacus_is_predicted_before_the_body_imports_it(tmp_path, statement, exp
         "print(may_start_opacus())"
     )
     assert subprocess.check_output([sys.executable, program], text=True).strip() == str(expected)
+
+
+def predict_opacus_in_installed_package(tmp_path, source):
+    environment = os.environ | {"PYTHONUSERBASE": str(tmp_path)}
+    directory = Path(sysconfig.get_path("purelib", "posix_user", {"userbase": str(tmp_path)}))
+    (directory / "trainer").mkdir(parents=True)
+    (directory / "opacus.py").touch()
+    (directory / "trainer/private_step.py").write_text("import opacus")
+    (directory / "trainer/__init__.py").write_text(source)
+    program = (
+        "import site, sys; sys.path.append(site.getusersitepackages()); import trainer\n"
+        "from layerfair.client.opacus_usage import may_start_opacus; print(may_start_opacus())"
+    )
+    return subprocess.check_output([sys.executable, "-c", program], env=environment) == b"True\n"
+
+
+@pytest.mark.parametrize("statement", ["import opacus", "from . import private_step", "import os"])
+def test_opacus_is_predicted_in_an_installed_package(tmp_path, statement):
+    is_predicted = predict_opacus_in_installed_package(tmp_path, f"def train():\n    {statement}")
+    assert is_predicted == (statement != "import os")
+
+
+@mark_known_issue("a module's name that is computed at run time is in no import statement")
+def test_opacus_is_predicted_behind_a_computed_module_name(tmp_path):
+    source = "import importlib\ndef train(config):\n    importlib.import_module(config.step_module)"
+    is_predicted = predict_opacus_in_installed_package(tmp_path, source)
+    check_promise(is_predicted, "a plain update would be sent before the private training")
 
 
 def test_noise_reaches_no_buffer_but_batch_statistics(tmp_path):

@@ -202,7 +202,9 @@ class _MemberLoop:
             self.counter.is_private(),
             self.local_model.is_local,
         )
-        if not self._must_hold_saved_update():
+        if self._must_hold_saved_update():
+            self._delete_admitted_update()
+        else:
             self._send_saved_update()
         status = self.client.get_status()
         self.references.withdraw_if_disallowed()
@@ -283,6 +285,13 @@ class _MemberLoop:
             and not load_update(self._outbox_path, self.client.upload_dtype).is_private
             and self.local_model.may_become_private()
         )
+
+    def _delete_admitted_update(self) -> None:
+        """Complete the upload of the held update, if only its acknowledgement was lost."""
+        update = load_update(self._outbox_path, self.client.upload_dtype)
+        if receipt := self.client.get_receipt(update.update_id):
+            record_update_round(self._outbox_path.parent, update.base.version, receipt.round_number)
+            delete_file(self._outbox_path)
 
     def _resolve_held_update(self, base: Model) -> bool:
         """Return True if it replaces the training that has just ended. Otherwise delete it."""
