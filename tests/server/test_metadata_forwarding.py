@@ -1,6 +1,7 @@
 """The servers of a large deployment merge their metadata requests, and do not depend on that."""
 
 import itertools
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -8,10 +9,13 @@ import psutil
 from support.cluster import get_control_process, start_cluster, wait_until
 from support.injection import wait_until_healthy
 from support.metadata_cluster import read_metadata
-from support.raw_api import RawApi, assert_no_unexpected_errors
+from support.raw_api import RawApi, assert_no_unexpected_errors, read_response
 
 from layerfair.rounds import keys
+from layerfair.rpc.handshake import IDENTITY_PATH
 from layerfair.server.metadata_forwarding import MIN_MEMBER_COUNT
+from layerfair.server.metadata_merger import ALPN_PROTOCOL
+from layerfair.tls.contexts import create_peer_client_context
 
 
 def list_mergers(server):
@@ -65,3 +69,17 @@ def test_updates_to_all_servers_share_revisions_and_survive_each_merger(tmp_path
                     process.resume()
             wait_until_healthy(cluster)
         assert_no_unexpected_errors(cluster)
+
+
+def test_host_name_does_not_divert_a_connection_to_the_merger(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        config = cluster.servers[0].config
+        tls = create_peer_client_context(config)
+        tls.check_hostname = False
+        for host in (ALPN_PROTOCOL, f"{ALPN_PROTOCOL}-1.example.org"):
+            connection = socket.create_connection(
+                (config.address.host, config.address.control_port)
+            )
+            with tls.wrap_socket(connection, server_hostname=host) as connection:
+                connection.sendall(f"GET {IDENTITY_PATH} HTTP/1.1\r\nHost: {host}\r\n\r\n".encode())
+                assert read_response(connection).status == 200

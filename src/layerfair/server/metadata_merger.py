@@ -6,6 +6,7 @@ passes on each connection that offers `ALPN_PROTOCOL`, before the TLS handshake.
 
 import asyncio
 import socket
+import struct
 from contextlib import suppress
 from functools import partial
 from typing import NoReturn
@@ -26,6 +27,12 @@ from layerfair.tls.contexts import create_peer_server_context, reload_certificat
 
 ALPN_PROTOCOL = "layerfair-metadata"
 REQUESTS_PATH = "/metadata/requests"
+# RFC 7301: the extension's type, and the lengths of the extension, the list and its only name.
+# The name alone could also be a part of the server's host name.
+_ALPN_EXTENSION = (
+    struct.pack("!HHHB", 16, len(ALPN_PROTOCOL) + 3, len(ALPN_PROTOCOL) + 1, len(ALPN_PROTOCOL))
+    + ALPN_PROTOCOL.encode()
+)
 # The extension precedes the key shares, so it is in the first segment of the ClientHello.
 _PEEK_BYTES = 4096
 _MAX_QUEUED_COUNT = 256
@@ -62,7 +69,7 @@ class MergerProcess:
     async def divert_connection(self, connection: socket.socket) -> bool:
         """Return whether the accepted `connection` is for the merger, which then owns it."""
         await _wait_until_readable(connection)
-        if ALPN_PROTOCOL.encode() not in connection.recv(_PEEK_BYTES, socket.MSG_PEEK):
+        if _ALPN_EXTENSION not in connection.recv(_PEEK_BYTES, socket.MSG_PEEK):
             return False
         self._is_needed.set()
         if self._connections.full():
