@@ -175,6 +175,7 @@ def test_failed_calls_leave_the_file_unchanged(cluster, tmp_path):
         ({"baseline": [np.nan] * 10_000}, "a finite score"),
         ({"baseline": range(10_000), "primary_metric": "accuracy"}, "subtract its threshold"),
         ({"alert_rate": 2}, "alert_rate must be"),
+        ({"alert_rate": 1e-5}, "needs 99999 training and validation rows"),
         ({"refit": "head"}, "refit must be"),
         ({"preprocess": lambda *_: TRAINING}, "are also training_rows"),
     ):
