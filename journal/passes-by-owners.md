@@ -24,7 +24,7 @@ Three cases need care, since a pass is hedged and now shares the workers with so
 
 - A server without a tile of the layers also waits in its queue, so that the servers' times stay comparable.
 - The hedge time is at least twice the stage's duration so far, since a pass can queue behind others.
-- A server whose workers all run solves for 5 s answers that it is busy, and the owner repeats the pass.
+- A server whose workers all run solves for 5 s answers that it is busy, and the owner repeats its request to that server.
   The first version asked every server whether it was ready. That added a round trip unless the solve took longer, so it was removed.
 
 The solve request omits the members' records and is compressed. At 5,000 rows, the coordinator sends 3.9 MB to nine servers; it sent 27 MB at 4,000 rows.

@@ -10,10 +10,10 @@ import pytest
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import LayerSolution
 from layerfair.aggregation.passes.records import LayerStep
-from layerfair.compute import messages, pass_service, tasks
+from layerfair.compute import driver, messages, pass_service, tasks
 from layerfair.compute.pass_service import PassService
 from layerfair.errors import UnavailableError
-from layerfair.rpc import PeerTable
+from layerfair.rpc import PeerTable, hedging
 from layerfair.storage.scratch import Scratch
 from layerfair.tensors import build_schema
 
@@ -27,6 +27,8 @@ class Cluster:
 
     def __init__(self, directory):
         self.solve_permissions = [asyncio.Event(), asyncio.Event()]
+        self.pass_permission = asyncio.Event()
+        self.pass_permission.set()
         self.responses, self.has_busy_response = [], asyncio.Event()
         self.services = [self._create_service(directory / str(i), i) for i in range(3)]
 
@@ -36,6 +38,7 @@ class Cluster:
 
         async def run_task(task, *arguments):
             if task is not tasks.solve_partitions:
+                await self.pass_permission.wait()
                 return messages.CombineResult({}, {})
             await self.solve_permissions[index].wait()
             return {index: LayerStep(LayerSolution((1.0,), None))}
@@ -76,6 +79,50 @@ async def test_pass_is_repeated_while_a_solve_occupies_a_servers_workers(tmp_pat
     results = [decode_json(messages.SolveResult, body) for body in await asyncio.gather(*solves)]
     assert [list(result.solutions) for result in results] == [[1], [], [0]]
     assert (0, 1, True) in cluster.responses
+
+
+def shorten_timeouts(monkeypatch):
+    monkeypatch.setattr(pass_service, "_MAX_BUSY_SECONDS", 0.01)
+    monkeypatch.setattr(driver, "STAGE_HEDGE_SECONDS", 0.5)
+    monkeypatch.setattr(hedging, "_HEDGE_FACTOR", 0)
+
+
+@pytest.mark.parametrize("busy_indexes", [(1,), (1, 2)])
+async def test_busy_responses_neither_expire_nor_repeat_other_servers_passes(
+    tmp_path, monkeypatch, busy_indexes
+):
+    shorten_timeouts(monkeypatch)
+    cluster = Cluster(tmp_path)
+    for index in busy_indexes:
+        cluster.services[index]._solve_count = 1
+    for service in cluster.services:
+        service._request = REQUEST
+    cluster.solve_permissions[0].set()
+    if len(busy_indexes) == 2:
+        cluster.pass_permission.clear()
+    solve = cluster.start_solve(0)
+    assert not (await asyncio.wait([solve], timeout=1.5))[0]
+    cluster.pass_permission.set()
+    for index in busy_indexes:
+        cluster.services[index]._solve_count = 0
+    assert list(decode_json(messages.SolveResult, await solve).solutions) == [0]
+    assert sorted(target for _, target, is_done in cluster.responses if is_done) == [0, 1, 2]
+
+
+async def test_pass_that_hangs_after_a_busy_response_exceeds_the_hedge_time(tmp_path, monkeypatch):
+    shorten_timeouts(monkeypatch)
+    cluster = Cluster(tmp_path)
+    for service in cluster.services:
+        service._request = REQUEST
+    cluster.services[1]._solve_count = 1
+    await cluster.services[1]._pass_slots.acquire()
+    cluster.solve_permissions[0].set()
+    solve = cluster.start_solve(0)
+    await cluster.has_busy_response.wait()
+    cluster.services[1]._solve_count = 0
+    with pytest.raises(driver.StageError) as failure:
+        await asyncio.wait_for(solve, 30)
+    assert failure.value.timed_out_links == {(0, 1)}
 
 
 async def test_pass_that_precedes_the_coordinators_request_waits_for_it(tmp_path):

@@ -166,6 +166,7 @@ class RoundJob:
         else:
             bodies = dict.fromkeys(self.server_indexes, encode_json(request))
         source_timeouts: dict[int, Exception] = {}
+        has_retried = asyncio.Event()
 
         async def request_stage(index: int) -> bytes:
             response = self.control.request(
@@ -183,13 +184,20 @@ class RoundJob:
                     await asyncio.sleep(SLOW_REQUEST_SECONDS)
                 raise
 
+        async def retry_while_busy(index: int) -> bytes:
+            """A busy server has neither finished the pass nor been slow in it."""
+            while not (response := await request_stage(index)) and path == messages.COMBINE_PATH:
+                has_retried.set()
+            return response
+
         hedge_seconds = math.inf if path in _UNHEDGED_PATHS else STAGE_HEDGE_SECONDS
         responses, errors = await gather_with_hedge(
             table,
-            {index: request_stage(index) for index in self.server_indexes},
+            {index: retry_while_busy(index) for index in self.server_indexes},
             required_count=table.majority_count,
             min_hedge_seconds=hedge_seconds * self.timeout_factor,
             stop_on_error=True,
+            has_retried=has_retried,
         )
         if errors:
             self.grams.session = None  # A server may have restarted.

@@ -168,8 +168,7 @@ class PassService:
             )
             steps = {i: item.drop_unused_coefficients() for i, item in passes.pending.items()}
             sums = messages.CombineRequest(job.job_id, steps, job.timeout_factor)
-            if not all(responses := await job.run_stage(messages.COMBINE_PATH, sums)):
-                continue
+            responses = await job.run_stage(messages.COMBINE_PATH, sums)
             result = merge_results(
                 [decode_json(messages.CombineResult, body) for body in responses]
             )

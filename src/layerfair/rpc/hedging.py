@@ -69,12 +69,13 @@ async def gather_with_hedge(
     min_hedge_seconds: float,
     stop_on_error: bool = False,
     max_heartbeat_age: float = math.inf,
+    has_retried: asyncio.Event | None = None,
 ) -> tuple[dict[int, T], dict[int, Exception]]:
     """Await one call per server, and return the results and the errors by server index.
 
     Once `required_count` calls have succeeded, the others get a bounded time to finish. A server
     that exceeds it, or whose last heartbeat is older than `max_heartbeat_age`, enters backoff.
-    Both limits grow with the lag that most servers share.
+    Both limits grow with the lag that most servers share. Setting `has_retried` restarts that time.
     """
     started_at = time.monotonic()
     pending = {asyncio.ensure_future(call): index for index, call in calls.items()}
@@ -84,6 +85,9 @@ async def gather_with_hedge(
     try:
         while pending and not (errors and stop_on_error):
             now = time.monotonic()
+            if has_retried and has_retried.is_set():
+                has_retried.clear()
+                deadline = None
             if deadline is None and len(results) >= required_count:
                 min_seconds = table.scale_timeout(min_hedge_seconds)
                 deadline = now + max(min_seconds, _HEDGE_FACTOR * (now - started_at))
