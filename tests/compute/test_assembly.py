@@ -181,6 +181,13 @@ def test_payloads_are_fetched_with_one_request_for_each_group(server, monkeypatc
     assert len(requests) == -(-request.objects.step.size // group_bytes) < len(server.parts)
 
 
+def test_assembly_frees_the_disk_space_of_the_saved_sums(server):
+    request = server.create_request(1)
+    (path := assembly.get_job_path(server.scratch, request.job_id, "sums")).write_bytes(b"sums")
+    asyncio.run(server.assemble_and_verify(request))
+    assert not path.exists()
+
+
 def test_payload_that_changes_in_the_step_file_is_not_applied(server):
     request = server.create_request(1)
 

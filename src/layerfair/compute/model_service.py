@@ -97,7 +97,10 @@ class ModelService:
         hashes = (file.hash_content() for file in files)
         stores = (file.store_shards(self._pool, network, shards) for file in files)
         seal = self._seal_direction(target, writes)
-        await gather_or_cancel([*gathers, *writes, *hashes, *stores, seal])
+        # The disk reserve covers the saved sums or the new files, but not both.
+        sums_path = get_job_path(self._scratch, request.job_id, "sums")
+        deletion = asyncio.to_thread(sums_path.unlink, missing_ok=True)
+        await gather_or_cancel([deletion, *gathers, *writes, *hashes, *stores, seal])
         stored = [await asyncio.to_thread(file.move_to_cache, models) for file in files]
         return encode_json(AssembleResult(*stored))
 
