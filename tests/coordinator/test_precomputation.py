@@ -10,7 +10,7 @@ from layerfair.coordinator import precomputation
 from layerfair.coordinator.pass_schedule import PassSchedule
 from layerfair.errors import UnavailableError
 
-POLL_SECONDS = 0.1
+POLL_SECONDS, CLOSE_SECONDS, ROWS_PER_SECOND = 0.1, 0.3, 100
 
 
 def simulate_round(round_seconds, min_updates, update_rate, arrival_count, duration):
@@ -20,23 +20,34 @@ def simulate_round(round_seconds, min_updates, update_rate, arrival_count, durat
         count = min(arrival_count, int(update_rate * now))
         new_count = count - schedule.update_count
         if new_count >= schedule.count_required_updates(now, round_seconds, min_updates):
-            schedule = schedule.record_pass(count, now, now := now + 1 + new_count / 100)
+            schedule = schedule.record_pass(
+                count, now, now := now + 1 + new_count / ROWS_PER_SECOND
+            )
             passes.append((now, count))
         now += POLL_SECONDS
     return passes
 
 
 @pytest.mark.parametrize("is_closed_by_timer", [False, True])
-@pytest.mark.parametrize(("update_count", "seconds"), [(400, 40), (400, 600), (2000, 96)])
-def test_few_updates_remain_at_the_close(is_closed_by_timer, update_count, seconds):
+@pytest.mark.parametrize(
+    ("update_count", "seconds", "max_pass_count", "max_last_rows"),
+    [(400, 40, 5, 30), (400, 600, 5, 4), (2000, 96, 11, 46)],
+)
+def test_few_updates_remain_at_the_close(
+    is_closed_by_timer, update_count, seconds, max_pass_count, max_last_rows
+):
+    """A pass that outlasts the commit of the close counts as the rows that would take as long."""
     settings, rate = (
         (seconds, 1) if is_closed_by_timer else (0, update_count),
         update_count / seconds,
     )
     passes = simulate_round(*settings, rate, update_count, seconds)
-    assert len(passes) <= update_count // 192 + 5
-    assert passes[-1][0] <= seconds + 0.5
-    assert update_count - passes[-1][1] <= max(3 * rate, 1 if is_closed_by_timer else 24)
+    ended_at, computed_count = passes[-1]
+    assert len(passes) <= max_pass_count
+    assert seconds - 1 <= ended_at <= seconds + 0.5
+    assert update_count - computed_count <= max(3 * rate, 1 if is_closed_by_timer else 24)
+    delay_seconds = max(0, ended_at - seconds - CLOSE_SECONDS)
+    assert update_count - computed_count + ROWS_PER_SECOND * delay_seconds <= max_last_rows
 
 
 @pytest.mark.parametrize("min_updates", [1, 400])
@@ -59,8 +70,8 @@ def test_only_fast_arrivals_past_min_updates_rule_out_the_final_pass():
     assert not slow.is_update_expected(410, min_updates=1)
 
 
-@pytest.mark.parametrize("error", [None, UnavailableError("a server failed")])
-async def test_closed_round_waits_for_the_running_pass_and_cancels_the_next(monkeypatch, error):
+def create_precomputer(monkeypatch):
+    """Each pass appends its job to `jobs`, and lasts until `running` is resolved."""
     running, jobs = asyncio.Future(), []
 
     async def run_pass(term, job, *_):
@@ -83,6 +94,12 @@ async def test_closed_round_waits_for_the_running_pass_and_cancels_the_next(monk
     )
     metadata = SimpleNamespace(read=AsyncMock(return_value=snapshot))
     precomputer = precomputation.Precomputer(term, metadata, iter(range(9)).__next__)
+    return precomputer, state, snapshot, running, jobs
+
+
+@pytest.mark.parametrize("error", [None, UnavailableError("a server failed")])
+async def test_closed_round_waits_for_the_running_pass_and_cancels_the_next(monkeypatch, error):
+    precomputer, state, snapshot, running, jobs = create_precomputer(monkeypatch)
     await precomputer.start_pass_if_due(state, 0)
     await asyncio.sleep(0.01)
     precomputer.start_final_pass(state, snapshot)
@@ -96,3 +113,16 @@ async def test_closed_round_waits_for_the_running_pass_and_cancels_the_next(monk
     precomputer.start_final_pass(state, snapshot)
     await asyncio.sleep(0.01)
     assert jobs == [0, 2]
+
+
+async def test_no_pass_overlaps_the_final_pass_of_a_close_that_failed(monkeypatch):
+    precomputer, state, snapshot, running, jobs = create_precomputer(monkeypatch)
+    for rollback_version in (None, None, 0):  # Each commit of the close has a conflict.
+        state.rollback_version = rollback_version
+        precomputer.start_final_pass(state, snapshot)
+        await asyncio.sleep(0.01)
+    await precomputer.start_pass_if_due(state, 0)
+    await asyncio.sleep(0.01)
+    assert jobs == [0]
+    running.set_result(None)
+    await precomputer.wait_for_pass()

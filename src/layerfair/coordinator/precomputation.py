@@ -85,7 +85,7 @@ class Precomputer:
             return
         self._state = state
         self._deadline = time.monotonic() + state.settings.round_seconds - open_seconds
-        if self._task and not self._task.done():
+        if self._running_task or (self._task and not self._task.done()):
             return
         progress = self._get_progress(state, open_seconds)
         new_count = state.update_count - progress.schedule.update_count
