@@ -25,11 +25,14 @@ MANY_ROWS = {
     "compute.gram_driver._MAX_PASS_LAYER_ENTRIES": 20,
     "compute.pass_task._MAX_BLOCK_BYTES": 200_000,
 }
+# What rounds with 64 to 255 rows use.
+NO_INCREMENTS = {"aggregation.passes.increments._MIN_ROW_COUNT": 256}
 ONE_PASS = {"aggregation.passes.planning._MAX_PASS_COUNT": 1}
 
 
 @pytest.mark.parametrize(
-    ("server_count", "constants"), [(1, {}), (3, {}), (3, ONE_PASS), (3, MANY_ROWS)]
+    ("server_count", "constants"),
+    [(1, {}), (3, {}), (3, ONE_PASS), (3, MANY_ROWS), (3, NO_INCREMENTS)],
 )
 def test_steps_match_a_replay(tmp_path, monkeypatch, server_count, constants):
     """The second round has history, and one of three servers is down."""
