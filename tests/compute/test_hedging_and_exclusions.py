@@ -203,6 +203,13 @@ async def test_coordinator_whose_pass_times_out_resigns(attempts):
     assert not assign_coordinator_roles(attempts, 0).can_coordinate
 
 
+async def test_error_of_a_pass_is_plain_text_for_the_status():
+    failure = await create_pass_failure(0, {2: PeerError(2, "server-3 has a full disk")})
+    assert str(failure) == (
+        "/compute/solve failed: on server-1, /compute/combine failed: server-3 has a full disk"
+    )
+
+
 async def test_lost_object_and_failed_source_of_a_pass_reach_the_coordinator():
     errors = {
         1: PeerError(1, "refused", OBJECT_LOST_STATUS, "update-1"),

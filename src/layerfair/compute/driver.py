@@ -41,16 +41,16 @@ class StageError(UnavailableError):
     """`errors` has the failures of the requests that `coordinator_index` sent, by server index."""
 
     def __init__(self, path: str, coordinator_index: int, errors: dict[int, Exception]) -> None:
-        super().__init__(f"{path} failed: {'; '.join(map(str, errors.values()))}")
+        descriptions = {index: str(error) for index, error in errors.items()}
         self.failed_links: set[Link] = set()
         self.timed_out_links: set[Link] = set()
         self.lost_object_ids: set[str] = set()
         for index, error in errors.items():
             status, body = (error.status, error.body) if isinstance(error, PeerError) else (0, "")
             if status == messages.STAGE_FAILED_STATUS:
-                self._add_failure(
-                    coordinator_index, decode_json(StageFailure, body.encode()), index
-                )
+                failure = decode_json(StageFailure, body.encode())
+                self._add_failure(coordinator_index, failure, index)
+                descriptions[index] = f"on server-{index + 1}, {failure.message}"
                 continue
             links = {(coordinator_index, index)}
             if status in (messages.SOURCE_FAILED_STATUS, messages.SOURCE_TIMEOUT_STATUS):
@@ -60,6 +60,7 @@ class StageError(UnavailableError):
                 self.timed_out_links |= links
             if status == messages.OBJECT_LOST_STATUS:
                 self.lost_object_ids.add(body)
+        super().__init__(f"{path} failed: {'; '.join(descriptions.values())}")
 
     def encode_failure(self) -> str:
         links = self.failed_links, self.timed_out_links
