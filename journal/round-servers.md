@@ -14,6 +14,7 @@ From 120 s before its earliest close until its publication, a round with over 25
 |---|---|---|
 | Its CPU or disk has become slow, and it still holds nearly all of its shards | Yes, until a stage exceeds its hedge time | No |
 | It has returned | No, unless a majority needs it | Yes, so that it serves the version at once |
+| It is in the round, and has just repaired its shards | Yes, from the next pass | Yes |
 | It has any other defect | No | No |
 
 A failed stage or attempt clears the record, so the choice after a failure is the same as before. Repairs run at a tenth of their rate while a round is being published.

@@ -70,6 +70,14 @@ async def test_servers_change_only_while_the_close_is_distant(remaining_seconds,
     assert (await coordinator.run_pass()).owner_indexes == expected
 
 
+async def test_server_of_the_round_reads_its_rows_as_soon_as_it_has_repaired_them():
+    (coordinator := Coordinator()).set_health(4, is_complete=False)
+    job = await coordinator.run_pass()
+    assert (job.server_indexes, job.owner_indexes) == (ALL_INDEXES, OTHER_INDEXES)
+    coordinator.set_health(4)
+    assert (await coordinator.run_pass()).owner_indexes == ALL_INDEXES
+
+
 async def test_returned_server_computes_at_once_if_a_majority_needs_it():
     coordinator = Coordinator()
     for index in (3, 4):

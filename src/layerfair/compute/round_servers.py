@@ -61,10 +61,11 @@ class RoundServers:
         """Return the next job's servers, and those of them that read rows."""
         eligible = self.list_eligible(table, roles)
         servers = tuple(filter(eligible.__contains__, self._server_indexes))
-        owners = [index for index in self._owner_indexes if index in eligible]
         is_changeable = time.monotonic() < self._changeable_until
-        if is_changeable or own_index not in servers or len(owners) < table.majority_count:
+        owner_count = len(eligible.intersection(self._owner_indexes))
+        if is_changeable or own_index not in servers or owner_count < table.majority_count:
             servers = roles.participant_indexes
-            owners = list(servers)
-        complete = tuple(index for index in owners if table.get_health(index).is_complete)
-        return servers, complete if len(complete) >= table.majority_count else tuple(owners)
+        # A server takes its tiles back once it has repaired them. That moves no data, whereas
+        # the others would have to fetch and save those of every further row.
+        complete = tuple(index for index in servers if table.get_health(index).is_complete)
+        return servers, complete if len(complete) >= table.majority_count else servers
