@@ -15,12 +15,12 @@ NO_CONTACT = ServerHealth(has_metadata_contact=False)
 FAILING_DISK = ServerHealth(problems=(ServerProblem(code="disk_failing", detail="slow"),))
 
 
-def list_claims(outages, defective=NO_CONTACT):
-    """`outages` has each server's start and end of the time in which it reports `defective`."""
+def list_claims(outages, defective=NO_CONTACT, period=1000, step_count=40):
+    """`outages` has each server's start and end of `defective` reports, in every `period`."""
     succession, claims = CoordinatorSuccession(), []
-    for now in (step * HEARTBEAT_SECONDS for step in range(40)):
+    for now in (step * HEARTBEAT_SECONDS for step in range(step_count)):
         reports = {
-            index: defective if start <= now < stop else ServerHealth()
+            index: defective if start <= now % period < stop else ServerHealth()
             for index, (start, stop) in enumerate(outages)
         }
         for index, report in list(reports.items()):
@@ -39,3 +39,13 @@ def test_coordinator_keeps_its_role_through_a_common_outage(outages):
 def test_coordinator_resigns_only_if_its_own_defect_lasts(defective):
     assert set(list_claims([(0, 3), (0, 0), (0, 0)], defective)) == {TERM}
     assert list_claims([(0, 60), (0, 0), (0, 0)], defective).index(0) * HEARTBEAT_SECONDS <= 4
+
+
+@pytest.mark.parametrize("defective", [NO_CONTACT, FAILING_DISK])
+@pytest.mark.parametrize(("seconds", "period"), [(3.5, 4), (3, 10), (1.5, 2)])
+def test_coordinator_resigns_if_its_own_defect_recurs(defective, seconds, period):
+    assert 0 in list_claims([(0, seconds), (0, 0), (0, 0)], defective, period, 80)
+
+
+def test_coordinator_keeps_its_role_through_one_stall_a_minute():
+    assert set(list_claims([(0, 3.5), (0, 0), (0, 0)], FAILING_DISK, 60, 2000)) == {TERM}

@@ -8,6 +8,9 @@ from layerfair.rpc.reports import ServerHealth
 from layerfair.rpc.roles import Reports, Roles
 from layerfair.rpc.timing import FAILURE_SECONDS, NO_PROGRESS_SECONDS, SETTLING_SECONDS
 
+# A coordinator whose transient defects cover more than about this share of the time resigns.
+_MAX_INELIGIBLE_SHARE = 0.1
+
 
 @dataclass
 class ConditionTimer:
@@ -30,6 +33,9 @@ class CoordinatorSuccession:
     _claim_deadline: float = 0.0
     _max_live_term: int = 0
     _ineligibility: ConditionTimer = field(default_factory=ConditionTimer)
+    _last_duration: float = 0.0
+    _decayed_at: float = 0.0
+    """When the result of `_sum_earlier_durations` reaches 0."""
 
     def record_stored_term(self, term: int, is_own: bool, now: float) -> None:
         if self.stored_term is None or term > self.stored_term:
@@ -55,13 +61,23 @@ class CoordinatorSuccession:
             and not roles.has_stalled_links
             and set(own.etcd_blocked_indexes) <= set(own.down_indexes)
         )
-        timeout = extend_timeout(NO_PROGRESS_SECONDS if may_be_transient else SETTLING_SECONDS)
+        earlier_seconds = self._sum_earlier_durations(duration, own_term, now)
+        tolerated_seconds = NO_PROGRESS_SECONDS - earlier_seconds if may_be_transient else 0
+        timeout = extend_timeout(max(SETTLING_SECONDS, tolerated_seconds))
         return replace(
             own,
             claimed_term=own_term if duration < timeout else 0,
             observed_term=max(peer_terms, default=0),
             participant_indexes=roles.participant_indexes if own_term else (),
         )
+
+    def _sum_earlier_durations(self, duration: float, own_term: int, now: float) -> float:
+        """Return the seconds of ineligibility before the current `duration`. The sum decays."""
+        self._decayed_at = max(self._decayed_at, now) if own_term else now
+        if duration < self._last_duration:
+            self._decayed_at += self._last_duration / _MAX_INELIGIBLE_SHARE
+        self._last_duration = duration if own_term else 0.0
+        return (self._decayed_at - now) * _MAX_INELIGIBLE_SHARE
 
     def decide_takeover(self, roles: Roles, live_term: int, now: float) -> bool:
         """Return whether to replace `stored_term`. A new term first has time to be claimed."""
