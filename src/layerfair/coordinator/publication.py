@@ -89,6 +89,7 @@ async def publish_closed_round(
             await _store_round(term, job, state, state_snapshot, await result, intent)
 
     storing = asyncio.create_task(store_round())
+    storing.add_done_callback(lambda task: task.cancelled() or task.exception())
     try:
         await gather_or_cancel([compute_round(), asyncio.shield(storing)])
     finally:
