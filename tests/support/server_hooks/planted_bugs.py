@@ -6,7 +6,6 @@ from dataclasses import replace
 from fault_points import name_transaction, wrap_attribute
 
 from layerfair.aggregation.passes import rounding, verification
-from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import RoundJob
 from layerfair.coordinator import closed_round
 from layerfair.coordinator.fenced_term import Term
@@ -14,6 +13,7 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.rounds.served_versions import ModelSelection
 from layerfair.server.api import access, downloads
+from layerfair.server.api.report_cache import ReportCache
 from layerfair.storage import writer
 
 
@@ -101,14 +101,14 @@ def plant_stale_read():
 def plant_report_of_another_version():
     """One report has the accuracies of the previous version, and scores that match them."""
 
-    @wrap_attribute(RoundLookup, "get_round")
-    async def get_mixed_round(get_round, lookup, number):
-        committed = await get_round(lookup, number)
-        if number != 3:
-            return committed
-        previous = {entry.member_id: entry for entry in (await get_round(lookup, 2)).evaluations}
-        evaluations = tuple(previous.get(entry.member_id, entry) for entry in committed.evaluations)
-        return replace(committed, evaluations=evaluations)
+    @wrap_attribute(ReportCache, "get_report")
+    async def get_mixed_report(get_report, cache, context, number, revision):
+        cached = await get_report(cache, context, number, revision)
+        if number == 3:
+            previous = {e.member_id: e for e in (await context.lookup.get_round(2)).evaluations}
+            evaluations = tuple(previous.get(e.member_id, e) for e in cached.committed.evaluations)
+            cached.committed = replace(cached.committed, evaluations=evaluations)
+        return cached
 
 
 def plant_unguarded_rounding():
