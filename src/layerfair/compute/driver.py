@@ -24,6 +24,7 @@ from layerfair.compute.running_stages import detect_lost_stage
 from layerfair.compute.step_driver import solve_round
 from layerfair.errors import UnavailableError
 from layerfair.rpc import HedgeTimeoutError, PeerClient, PeerError, gather_with_hedge
+from layerfair.rpc.client import ResponseProgress
 from layerfair.rpc.reports import Link
 from layerfair.rpc.timing import HANG_SECONDS, SLOW_REQUEST_SECONDS, STAGE_HEDGE_SECONDS
 from layerfair.storage.layout import StoredModel
@@ -170,13 +171,14 @@ class RoundJob:
         has_retried = asyncio.Event()
 
         async def request_stage(index: int) -> bytes:
+            query, progress = self.epoch._asdict(), ResponseProgress()
             response = self.control.request(
-                index, path, bodies[index], self.epoch._asdict(), messages.STAGE_TIMEOUT_SECONDS
+                index, path, bodies[index], query, messages.STAGE_TIMEOUT_SECONDS, progress
             )
             timeout = HANG_SECONDS * self.timeout_factor
             try:
                 return await get_first_result(
-                    [response, detect_lost_stage(table, index, self.epoch, path, timeout)]
+                    [response, detect_lost_stage(table, index, self.epoch, path, progress, timeout)]
                 )
             except PeerError as error:
                 if error.status == messages.SOURCE_TIMEOUT_STATUS:

@@ -9,6 +9,7 @@ from typing import NoReturn
 
 from layerfair.compute.job_order import JobEpoch
 from layerfair.rpc import HedgeTimeoutError, PeerTable
+from layerfair.rpc.client import ResponseProgress
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
 
 
@@ -38,17 +39,24 @@ class RunningStages:
 
 
 async def detect_lost_stage(
-    table: PeerTable, server_index: int, epoch: JobEpoch, path: str, timeout: float
+    table: PeerTable,
+    server_index: int,
+    epoch: JobEpoch,
+    path: str,
+    progress: ResponseProgress,
+    timeout: float,
 ) -> NoReturn:
-    """Raise once the server has not listed the stage for `timeout` seconds.
+    """Raise once the server has neither listed the stage nor sent a byte for `timeout` seconds.
 
     Its request or response is then on a stalled connection. Counting wake-ups omits the time during
     which this process does not run.
     """
     stage_id, unlisted_seconds = _build_stage_id(epoch, path), 0.0
     while unlisted_seconds < timeout:
+        byte_count = progress.count_received_bytes()
         await asyncio.sleep(HEARTBEAT_SECONDS)
         is_listed = stage_id in table.get_health(server_index).running_stage_ids
-        unlisted_seconds = 0.0 if is_listed else unlisted_seconds + HEARTBEAT_SECONDS
+        is_active = is_listed or progress.count_received_bytes() > byte_count
+        unlisted_seconds = 0.0 if is_active else unlisted_seconds + HEARTBEAT_SECONDS
     message = f"the connection to server-{server_index + 1} stalled for {timeout:g} s"
     raise HedgeTimeoutError(server_index, message, body=str(server_index))

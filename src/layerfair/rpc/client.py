@@ -6,6 +6,7 @@ import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from functools import partial
 from typing import Any, Literal, TypeVar
 from weakref import WeakKeyDictionary, WeakSet
@@ -47,6 +48,14 @@ class PeerError(UnavailableError):
 
     def __str__(self) -> str:
         return str(self.args[1])
+
+
+@dataclass
+class ResponseProgress:
+    body: aiohttp.StreamReader | None = None
+
+    def count_received_bytes(self) -> int:
+        return 0 if self.body is None else self.body.total_bytes
 
 
 class _Connector(aiohttp.TCPConnector):
@@ -180,9 +189,10 @@ class PeerClient:
         body: bytes | memoryview,
         query: Mapping[str, str | int] | None = None,
         timeout: float = 60,
+        progress: ResponseProgress | None = None,
     ) -> bytes:
         """POST `body`. Raise PeerError on failure, or as soon as the link is found to be faulty."""
-        call = self.request_unconditionally(server_index, path, body, query, timeout)
+        call = self.request_unconditionally(server_index, path, body, query, timeout, progress)
         return await self._await_while_connected(server_index, path, call)
 
     async def transfer(
@@ -239,6 +249,7 @@ class PeerClient:
         body: bytes | memoryview,
         query: Mapping[str, str | int] | None,
         timeout: float,
+        progress: ResponseProgress | None = None,
     ) -> bytes:
         """Like `request`, but also to a server that the table lists as down."""
         server, session = self._config.servers[server_index], self._sessions[server_index]
@@ -249,6 +260,8 @@ class PeerClient:
                 asyncio.timeout(timeout),
                 session.post(url, data=body, params=query, headers=headers) as response,
             ):
+                if progress:
+                    progress.body = response.content
                 content = await response.read()
         self._check_response(server_index, path, response.status, response.headers, content)
         return content
