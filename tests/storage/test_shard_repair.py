@@ -3,6 +3,7 @@
 import os
 import random
 import subprocess
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,6 +14,8 @@ from support.volumes import mount_memory_directory, mount_volume
 
 from layerfair import Client, Evaluation
 from layerfair.config import Limits
+from layerfair.rpc import PeerTable, ServerHealth
+from layerfair.storage import maintenance
 from layerfair.storage.placement import (
     get_shard_index_limit,
     is_durable,
@@ -248,3 +251,25 @@ def test_damage_that_a_full_disk_cannot_mark_is_not_forgotten(tmp_path):
             cluster.servers[2].resume()
         run_command(cluster.admin_kit, "cluster", "wait")
         assert path.read_bytes() == content
+
+
+@pytest.mark.parametrize(
+    ("is_publishing", "is_up", "expected_seconds"),
+    [(False, True, 2), (True, True, 20), (True, False, 2)],
+)
+async def test_repair_continues_at_a_tenth_of_its_rate_while_a_running_server_publishes(
+    monkeypatch, is_publishing, is_up, expected_seconds
+):
+    async def record_delay(seconds):
+        delays.append(seconds)
+
+    table, delays = PeerTable(3), []
+    table.set_health(1, ServerHealth(is_publishing=is_publishing))
+    if not is_up:
+        table.mark_down(1)
+    monkeypatch.setattr(maintenance, "asyncio", SimpleNamespace(sleep=record_delay))
+    monkeypatch.setattr(maintenance, "time", SimpleNamespace(monotonic=lambda: 100.0))
+    maintainer = maintenance.ShardMaintainer(SimpleNamespace(table=table), None, 500, 0, None, None)
+    for _ in range(2):
+        await maintainer._throttle(1000)
+    assert delays == [0, pytest.approx(expected_seconds)]
