@@ -35,6 +35,8 @@ rewritten the damaged page before the snapshot, and the keys need their repair.
 
 - One barrier, and one walk of a peer's file, before a damaged server stops and again before it rejoins.
 - The rebuild holds both files' entries in memory.
+- A rebuilt file can lack superseded entries, so its hash can differ from an intact one's until etcd's next compaction. An intact server that returned 10 s after
+  such a rebuild waited 54 s until all three servers were verified, against 5 s if the file lacked no entry.
 
 ## Limits
 
@@ -43,3 +45,5 @@ The servers keep their files, and answer 503, in these cases:
 - The damage is outside the keys' bucket, as in the root page, or stops etcd on so many servers that no majority runs.
 - A lost entry is newer than every earlier file, or lies in one page with keys that were deleted since.
 - No running server has a current digest.
+
+Both halves of the second case have a test that is expected to fail, in `test_database_copies.py` and `test_database_rebuild.py`.

@@ -34,7 +34,8 @@ and every version matched float64. "Before" lacks these changes and those of [th
 
 The last row refuted the first design, in which a returning server always waited for the next round: with time to catch up, it helps. Hence the 120 s, which is about
 three times what the target load needed. The fourth row was not explained. Its coordinator changed twice in the new version, and never in the old.
-One suspect was fixed afterwards, without a new run: rows whose tiles were already on the disk made the fetch tasks grow, whatever the links could carry.
+One suspect was fixed afterwards: rows whose tiles were already on the disk made the fetch tasks grow, whatever the links could carry.
+One more pair of runs then took 10.6 and 22.0 s, against 15.3 and 19.0 s at 6993685d, and neither changed its coordinator. It includes all other changes since that commit.
 
 ## Not solved
 

@@ -11,6 +11,7 @@ import pytest
 from support.cluster import copy_deployment, wait_until
 from support.commands import run_command
 from support.etcd_versions import OLDER_ETCD, requires_older_etcd
+from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import (
     POSTPONE_COMPARISONS,
     connect,
@@ -29,6 +30,8 @@ from layerfair.cluster.local import LocalServer, stop_servers
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
+from layerfair.supervisor.bolt_file import find_structural_damage
+from layerfair.supervisor.database_rebuild import rebuild_database
 from layerfair.supervisor.etcd_process import get_database_path, list_snapshot_paths
 from layerfair.supervisor.key_repair import KeyChange, apply_changes, get_retained_database_path
 from layerfair.supervisor.peers import Peers
@@ -319,10 +322,10 @@ async def test_keys_are_restored_after_a_snapshot_has_replaced_the_last_intact_d
     assert re.search("restored . of its keys", intact.log_path.read_text())
 
 
-def change_receipt_revision(server):
+def change_receipt_revision(server, key=b"receipt"):
     """The entry's own revision then differs from its position in the file."""
     content = get_database_path(server.config).read_bytes()
-    match = re.search(rb"(?s)\x0a\x07receipt\x10.\x18(.)", content)
+    match = re.search(rb"(?s)\x0a\x07%b\x10[\x80-\xff]*.\x18(.)" % key, content)
     modify_value(server, re.escape(match[0]), match[0][:-1] + bytes([match[1][0] ^ 1]))
 
 
@@ -378,6 +381,33 @@ async def test_lagging_intact_database_survives_a_malformed_leader(start_metadat
     await wait_for_log(intact, "malformed")
     await assert_database_is_rebuilt(servers)
     assert list_discarded(servers) == [damaged, lagging]
+
+
+@mark_known_issue("only the Raft log has a lost entry that is newer than every earlier file")
+async def test_entry_that_the_intact_database_lacks_survives_a_malformed_leader(
+    start_metadata_cluster,
+):
+    cluster, script = await start_metadata_cluster(3), POSTPONE_COMPACTIONS + POSTPONE_COMPARISONS
+    damaged, intact, lagging = servers = await stop_third_server(cluster, script)
+    intact.kill()
+    await start_servers([lagging])
+    await write_value(damaged, b"later value", "invoice")
+    for index in range(8):
+        await write_value(damaged, bytes(4096), f"later-padding-{index}")
+    await force_snapshot_for_absent_servers(damaged)
+    for server in (damaged, lagging):
+        server.kill()
+        change_receipt_revision(server, b"invoice")
+    for server in servers:
+        server.start()
+    await wait_for_log(intact, "malformed")
+    digests = [(await fetch_report(server)).content_digest for server in servers]
+    stop_servers(servers)
+    check_promise(
+        any(not find_structural_damage(get_database_path(server.config)) for server in servers)
+        or any(rebuild_database(s.config, digest) for s in servers for digest in digests if digest),
+        "no server has a well-formed database, or can rebuild one",
+    )
 
 
 @pytest.mark.parametrize(

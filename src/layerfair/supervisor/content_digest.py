@@ -17,6 +17,7 @@ from pydantic import ValidationError
 
 from layerfair._support.checksummed_json import add_checksum, read_json_file
 from layerfair._support.concurrency import get_first_result
+from layerfair._support.files import sync_path
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
@@ -83,17 +84,25 @@ def save_digest(config: ServerConfig, digest: ContentDigest | None) -> None:
         file.write(content.ljust(_FILE_BYTES))
 
 
+def sync_digest(config: ServerConfig) -> None:
+    sync_path(_get_digest_path(config))
+
+
+def load_digest(config: ServerConfig) -> ContentDigest | None:
+    with suppress(OSError, ValidationError):
+        if (file := read_json_file(_get_digest_path(config))) and file.is_verified:
+            return decode_json(ContentDigest, file.content)
+    return None
+
+
 class DigestTracker:
     """Covers one run of etcd. Its file is discarded with the database."""
 
     def __init__(self, config: ServerConfig, store: EtcdStore) -> None:
         self._config = config
         self._store = store
-        self._digest: ContentDigest | None = None
+        self._digest = load_digest(config)
         self._recomputed, self._changed = asyncio.Event(), asyncio.Event()
-        with suppress(OSError, ValidationError):
-            if (file := read_json_file(_get_digest_path(config))) and file.is_verified:
-                self._digest = decode_json(ContentDigest, file.content)
 
     def read_digest(self) -> ContentDigest | None:
         """Forgets the inode of a replaced database, since the next file can reuse the number."""

@@ -10,8 +10,9 @@ import logging
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import replace
+from pathlib import Path
 
-from layerfair._support.files import stage_file
+from layerfair._support.files import stage_file, sync_path
 from layerfair._support.quorum import get_minority_count
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
@@ -24,13 +25,18 @@ from layerfair.supervisor.bolt_file import (
     salvage_buckets,
 )
 from layerfair.supervisor.bolt_writer import write_buckets
-from layerfair.supervisor.content_digest import ContentDigest, DigestTracker, save_digest
+from layerfair.supervisor.content_digest import (
+    ContentDigest,
+    DigestTracker,
+    load_digest,
+    save_digest,
+    sync_digest,
+)
 from layerfair.supervisor.etcd_cluster import commit_barrier
 from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.key_repair import get_retained_database_path, plan_repair, sum_hashes
 from layerfair.supervisor.peers import PeerReport, Peers
 from layerfair.supervisor.stored_entries import StoredEntry
-from layerfair.supervisor.stores import read_database_inode
 
 _POLL_INTERVAL_SECONDS = 1.0
 _MAX_RETRY_DELAY_SECONDS = 60.0
@@ -109,16 +115,36 @@ async def wait_until_rebuildable(
                 retry_delay = min(2 * retry_delay, _MAX_RETRY_DELAY_SECONDS)
 
 
+def _get_rebuilt_path(config: ServerConfig) -> Path:
+    return config.metadata_directory / "rebuilt-database-v1"
+
+
 def rebuild_database(config: ServerConfig, digest: ContentDigest) -> bool:
-    """Return whether the file was replaced. etcd must not be running."""
+    """Return whether the file was replaced. etcd must not be running.
+
+    The local digest may be the only one with an inode, so it never loses that inode. Saving it with
+    the new file's inode commits the rebuild.
+    """
     if (buckets := _plan_rebuild(config, digest)) is None:
         return False
-    save_digest(config, replace(digest, inode=None))  # The earlier one may have the damage.
-    with stage_file(get_database_path(config)) as staged_path:
+    with stage_file(path := _get_rebuilt_path(config)) as staged_path:
         staged_path.touch(0o600)
         with staged_path.open("wb") as file:
             write_buckets(file, buckets)
-    save_digest(config, replace(digest, inode=read_database_inode(config)))
+    save_digest(config, replace(digest, inode=path.stat().st_ino))
+    return finish_rebuild(config)
+
+
+def finish_rebuild(config: ServerConfig) -> bool:
+    """Install a committed rebuild and return True, or delete another. Call before etcd starts."""
+    if not (path := _get_rebuilt_path(config)).exists():
+        return False
+    if (digest := load_digest(config)) is None or digest.inode != path.stat().st_ino:
+        path.unlink()
+        return False
+    sync_digest(config)
+    sync_path(path.replace(get_database_path(config)).parent)
+    sync_path(path.parent)
     logger.error(
         "the etcd databases of all running servers were malformed; rebuilt this one at revision "
         "%d. Check the machines' disks and memory",

@@ -29,7 +29,11 @@ from layerfair.supervisor.child_sockets import reset_accepted_connections
 from layerfair.supervisor.clean_stop import save_clean_stop
 from layerfair.supervisor.comparison_decision import Outcome
 from layerfair.supervisor.content_digest import ContentDigest
-from layerfair.supervisor.database_rebuild import rebuild_database, wait_until_rebuildable
+from layerfair.supervisor.database_rebuild import (
+    finish_rebuild,
+    rebuild_database,
+    wait_until_rebuildable,
+)
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.disk_check import find_disk_fault
 from layerfair.supervisor.etcd_process import (
@@ -225,6 +229,8 @@ class _Supervisor:
                 config, self._peers, self._condition, error, self._quota_stop_count
             )
             self._quota, self._quota_stop_count = None, self._quota_stop_count + 1
+        if await asyncio.to_thread(finish_rebuild, config):
+            self._clear_damage()
         self._disk.reload_record()
         # A package upgrade can replace the executable while the server runs.
         version = await asyncio.to_thread(check_etcd, config)
@@ -240,8 +246,7 @@ class _Supervisor:
         if record is None or fault is not None:
             logger.warning("rejoining as a new etcd member, because %s", fault)
             self._disk.discard_files()
-            self._condition.discard_count += self._has_served_damage
-            self._damage_report_count, self._damage, self._has_served_damage = 0, None, False
+            self._clear_damage()
             learner = await add_learner(config, self._peers, version, self._condition)
             await self._disk.save_record(record := learner.record)
             directory = get_etcd_directory(config)
@@ -279,13 +284,14 @@ class _Supervisor:
         )
         await self._disk.read_log_end()
         digest, self._rebuild_digest = self._rebuild_digest, None
-        is_rebuilt = digest is not None and await asyncio.to_thread(
-            rebuild_database, config, digest
-        )
-        if is_rebuilt:
-            self._condition.discard_count += self._has_served_damage
-            self._damage_report_count, self._damage, self._has_served_damage = 0, None, False
-            self._disk.database_damage = None
+        if digest is not None and await asyncio.to_thread(rebuild_database, config, digest):
+            self._clear_damage()
+
+    def _clear_damage(self) -> None:
+        """The database file was discarded or rebuilt."""
+        self._condition.discard_count += self._has_served_damage
+        self._damage_report_count, self._damage, self._has_served_damage = 0, None, False
+        self._disk.database_damage = None
 
     async def _monitor_process(
         self, process: subprocess.Popen[bytes], record: DiskRecord, provenance: Provenance
