@@ -104,6 +104,9 @@ class Server:
         self.timings[stage] = time.monotonic() - started_at
         return [response]
 
+    def add_repaired_owners(self):
+        """The only server always reads all tiles."""
+
     async def request(self, server_index, path, body, *options):
         """Answer a request that the server sends to itself, as the owner of all layers."""
         with self.measure_cpu(f"request {path.rpartition('/')[2]}"):

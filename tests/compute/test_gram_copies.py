@@ -95,7 +95,11 @@ async def test_failure_after_the_last_pass_repeats_only_that_pass(
             return await asyncio.gather(*(HANDLERS[path](services[i], request) for i in indexes))
 
         job = SimpleNamespace(
-            control=control, server_indexes=indexes, owner_indexes=indexes[:1], run_stage=run_stage
+            control=control,
+            server_indexes=indexes,
+            owner_indexes=indexes[:1],
+            run_stage=run_stage,
+            add_repaired_owners=lambda: None,
         )
         session = await grams.update_rows(job, row_ids, widths, 9, is_closed)
         await asyncio.gather(*filter(None, (s._state.copies._task for s in services)))

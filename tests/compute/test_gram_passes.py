@@ -98,7 +98,11 @@ async def test_server_that_rejoins_and_owns_no_layer_receives_the_session():
             return [await handlers[path](services[index], request) for index in indexes]
 
         job = SimpleNamespace(
-            control=control, server_indexes=indexes, owner_indexes=(1,), run_stage=run_stage
+            control=control,
+            server_indexes=indexes,
+            owner_indexes=(1,),
+            run_stage=run_stage,
+            add_repaired_owners=lambda: None,
         )
         return await grams.update_rows(job, (), (0,), 1)
 

@@ -7,6 +7,7 @@ import pytest
 
 from layerfair.compute import messages
 from layerfair.compute.driver import StageError, create_job
+from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.round_servers import RoundServers
 from layerfair.compute.row_objects import create_row_reference
 from layerfair.errors import UnavailableError
@@ -76,6 +77,24 @@ async def test_server_of_the_round_reads_its_rows_as_soon_as_it_has_repaired_the
     assert (job.server_indexes, job.owner_indexes) == (ALL_INDEXES, OTHER_INDEXES)
     coordinator.set_health(4)
     assert (await coordinator.run_pass()).owner_indexes == ALL_INDEXES
+
+
+async def test_repaired_server_reads_its_rows_from_the_next_pass_of_a_running_job():
+    (coordinator := Coordinator()).set_health(4, is_complete=False)
+    job, owners = create_job(coordinator, GramMemory(SCHEMA), coordinator.round_servers, 1, 1), []
+
+    async def run_stage(path, request):
+        if path == messages.GRAM_PATH:
+            owners.append(request.owner_indexes)
+            coordinator.set_health(4)
+            if len(owners) == 2:
+                raise UnavailableError("two passes suffice")
+        return []
+
+    job.run_stage = run_stage
+    with pytest.raises(UnavailableError, match="two passes"):
+        await job.update_grams([f"{ROW_ID}-{index}" for index in range(2100)], [4], 2100)
+    assert owners == [OTHER_INDEXES, ALL_INDEXES]
 
 
 async def test_returned_server_computes_at_once_if_a_majority_needs_it():

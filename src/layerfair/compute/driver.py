@@ -115,6 +115,15 @@ class RoundJob:
         schema = self.grams.schema
         self.round_servers.record_job(schema, row_ids, self.server_indexes, self.owner_indexes)
 
+    def add_repaired_owners(self) -> None:
+        """Give a returned server its tiles back. A job's passes can take a minute."""
+        get_health = self.control.table.get_health
+        self.owner_indexes = tuple(
+            index
+            for index in self.server_indexes
+            if index in self.owner_indexes or get_health(index).is_complete
+        )
+
     def list_ineligible(self) -> list[int]:
         """Return the servers for which this job should no longer wait."""
         if not (roles := self.control.get_roles()).participant_indexes:

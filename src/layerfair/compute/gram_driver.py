@@ -41,6 +41,8 @@ class Job(Protocol):
     job_id: str
     timings: dict[str, float]
 
+    def add_repaired_owners(self) -> None: ...
+
     async def run_stage(self, path: str, request: object | Mapping[int, object]) -> list[bytes]: ...
 
 
@@ -151,6 +153,7 @@ class GramMemory:
         summary, layer_indexes = layer_set.summary, layer_set.layer_indexes
         kept = tuple(summary.find_prefix(ordered_ids))
         for row_count in split_passes(len(kept), len(ordered_ids), len(layer_indexes)):
+            job.add_repaired_owners()
             pass_ids, previous = ordered_ids[:row_count], self._last_request
             request = self._last_request = messages.GramRequest(
                 session,
