@@ -67,6 +67,9 @@ A pass with 20 new rows takes 0.5 s on the median server and 0.9 s on the slowes
 reaches only 40-75 GFLOPS with 10-30 columns. In both traced rounds a pass for about ten updates was running at the close, and once a server whose host took its time stretched it to 2 s.
 No pass now starts while at most 24 updates are missing. That rule came after all measurements. Passes still never overlap each other.
 
+Nor does a pass start with less than its fixed cost left until the close; the limit was half of that. In 120 simulated rounds that close on the timer, the mean work
+left at the close fell from 37 to 32 rows, counting a running pass as the rows that would take as long. The previous schedule left 30, with 10.3 passes instead of 8.6.
+
 ## What failed, or was not built
 
 - Wrong guess: that sketching the new rows five times was a third of a pass. Removing it gained about 12%, and nothing with few rows.

@@ -30,13 +30,13 @@ def simulate_round(round_seconds, min_updates, update_rate, arrival_count, durat
 
 @pytest.mark.parametrize("is_closed_by_timer", [False, True])
 @pytest.mark.parametrize(
-    ("update_count", "seconds", "max_pass_count", "max_last_rows"),
-    [(400, 40, 5, 30), (400, 600, 5, 4), (2000, 96, 11, 46)],
+    ("update_count", "seconds", "max_pass_count", "max_last_rows", "max_late_seconds"),
+    [(400, 40, 5, 30, 0), (400, 600, 5, 4, 0), (2000, 96, 11, 46, CLOSE_SECONDS)],
 )
 def test_few_updates_remain_at_the_close(
-    is_closed_by_timer, update_count, seconds, max_pass_count, max_last_rows
+    is_closed_by_timer, update_count, seconds, max_pass_count, max_last_rows, max_late_seconds
 ):
-    """A pass that outlasts the commit of the close counts as the rows that would take as long."""
+    """Only passes that run back to back may end while the close is being committed."""
     settings, rate = (
         (seconds, 1) if is_closed_by_timer else (0, update_count),
         update_count / seconds,
@@ -44,10 +44,9 @@ def test_few_updates_remain_at_the_close(
     passes = simulate_round(*settings, rate, update_count, seconds)
     ended_at, computed_count = passes[-1]
     assert len(passes) <= max_pass_count
-    assert seconds - 1 <= ended_at <= seconds + 0.5
+    assert seconds - 1 <= ended_at <= seconds + max_late_seconds
     assert update_count - computed_count <= max(3 * rate, 1 if is_closed_by_timer else 24)
-    delay_seconds = max(0, ended_at - seconds - CLOSE_SECONDS)
-    assert update_count - computed_count + ROWS_PER_SECOND * delay_seconds <= max_last_rows
+    assert update_count - computed_count <= max_last_rows
 
 
 @pytest.mark.parametrize("min_updates", [1, 400])

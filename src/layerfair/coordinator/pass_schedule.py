@@ -58,7 +58,7 @@ class PassSchedule:
         if missing_count > 0:
             count_seconds = missing_count / self.update_rate if self.update_rate else math.inf
             close_seconds = max(remaining, count_seconds - elapsed)
-        if -self.fixed_seconds < close_seconds < self.fixed_seconds / 2:
+        if -self.fixed_seconds < close_seconds < self.fixed_seconds:
             return _BATCH_ROWS  # The pass would delay the last one.
         if 0 < close_seconds <= duration:
             return 1  # The pass ends at about the close.
