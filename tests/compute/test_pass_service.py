@@ -16,6 +16,7 @@ from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerTable, hedging
 from layerfair.storage.scratch import Scratch
 from layerfair.tensors import build_schema
+from layerfair.tensors.tiles import get_tiling
 
 SCHEMA = build_schema({f"layer{index}.weight": np.zeros(4000, np.float32) for index in range(2)})
 SESSION = messages.GramSession("session", (0, 1), (0, 0))
@@ -30,6 +31,7 @@ class Cluster:
         self.pass_permission = asyncio.Event()
         self.pass_permission.set()
         self.responses, self.has_busy_response = [], asyncio.Event()
+        self.summed_tile_indexes = []
         self.services = [self._create_service(directory / str(i), i) for i in range(3)]
 
     def _create_service(self, directory, index):
@@ -39,6 +41,7 @@ class Cluster:
         async def run_task(task, *arguments):
             if task is not tasks.solve_partitions:
                 await self.pass_permission.wait()
+                self.summed_tile_indexes += arguments[-1]
                 return messages.CombineResult({}, {})
             await self.solve_permissions[index].wait()
             return {index: LayerStep(LayerSolution((1.0,), None))}
@@ -125,8 +128,26 @@ async def test_pass_that_hangs_after_a_busy_response_exceeds_the_hedge_time(tmp_
     assert failure.value.timed_out_links == {(0, 1)}
 
 
+@pytest.mark.parametrize("earlier_owners", [(0, 1), (0, 2), (1, 2)])
+@pytest.mark.parametrize("layer_index", [0, 1])
+async def test_pass_that_precedes_a_jobs_second_solve_request_sums_each_tile_once(
+    tmp_path, earlier_owners, layer_index
+):
+    """The other servers still have the first request, from before a repaired owner was added."""
+    cluster = Cluster(tmp_path)
+    for service in cluster.services:
+        service._request = replace(REQUEST, owner_indexes=earlier_owners)
+    cluster.solve_permissions[layer_index].set()
+    await cluster.start_solve(layer_index)
+    assert sorted(cluster.summed_tile_indexes) == [
+        index
+        for index, tile in enumerate(get_tiling(SCHEMA).tiles)
+        if any(piece.tensor.layer_index == layer_index for piece in tile)
+    ]
+
+
 async def test_pass_that_precedes_the_coordinators_request_waits_for_it(tmp_path):
-    cluster, request = Cluster(tmp_path), messages.CombineRequest("job", {}, 10)
+    cluster, request = Cluster(tmp_path), messages.CombineRequest("job", {}, (0, 1, 2), 10)
     response = asyncio.create_task(cluster.services[2].combine_rows(request))
     await asyncio.sleep(0.01)
     assert not response.done()

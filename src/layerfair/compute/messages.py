@@ -155,6 +155,8 @@ class SolveRequest(JobRequest):
 class CombineRequest(JobRequest):
     steps: dict[int, LayerSum]
     """The layers to sum in this pass."""
+    owner_indexes: tuple[int, ...]
+    """The receiver's `SolveRequest` may be an earlier one of the job, with fewer owners."""
     timeout_factor: int
 
 

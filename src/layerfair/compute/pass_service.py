@@ -108,7 +108,7 @@ class PassService:
                     return messages.CombineResult({}, {})
                 return await self.pool.run(combine_tiles, rows, steps, run)
 
-        share = assign_chunks(self._layout, job.owner_indexes)[self.control.server_index]
+        share = assign_chunks(self._layout, request.owner_indexes)[self.control.server_index]
         whole = split_share(self.schema, self._layout, share, request.steps, 1)
         chunks = [index for run in whole for index in run]
         task_count = len(chunks) * (len(job.row_ids) + _RECORDS_PER_TILE) // _MIN_TASK_RECORDS
@@ -167,7 +167,7 @@ class PassService:
                 job.timeout_factor, math.ceil(hedge_seconds / STAGE_HEDGE_SECONDS)
             )
             steps = {i: item.drop_unused_coefficients() for i, item in passes.pending.items()}
-            sums = messages.CombineRequest(job.job_id, steps, job.timeout_factor)
+            sums = messages.CombineRequest(job.job_id, steps, job.owner_indexes, job.timeout_factor)
             responses = await job.run_stage(messages.COMBINE_PATH, sums)
             result = merge_results(
                 [decode_json(messages.CombineResult, body) for body in responses]

@@ -64,7 +64,7 @@ class StorageTasks:
 
     async def _collect_garbage(self) -> None:
         maintainer, table = self.maintainer, self._node.table
-        # A job keeps its owners, so it needs its fetched tiles after an absent server has returned.
+        # A running pass or solve still needs its fetched tiles after an absent server has returned.
         are_all_complete = not self._models.is_using_saved_tiles() and all(
             table.is_up(index) and table.get_health(index).is_complete
             for index in range(table.server_count)
