@@ -33,7 +33,7 @@ from layerfair.metadata.gateway import QuotaExceededError
 from layerfair.supervisor.etcd_cluster import POSITIONS_PREFIX
 from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.provenance import Provenance
-from layerfair.supervisor.quota import QuotaMaintainer
+from layerfair.supervisor.quota import MIN_FREE_SHARE, QuotaMaintainer
 
 QUOTA_BYTES = 8 * 2**20
 VALUE = bytes(2**17)
@@ -49,11 +49,20 @@ async def fill_database(store):
     pytest.fail("the quota was never exceeded")
 
 
-async def restart_with_quota(servers, quota_bytes):
+async def read_database_bytes(server):
+    async with connect_to_member(server) as store:
+        return int((await retry_until(store.gateway.read_status))["dbSize"])
+
+
+def kill_and_set_quota(servers, quota_bytes):
     for server in servers:
         server.kill()
         path = server.config.directory / CONFIG_FILE_NAME
         path.write_text(re.sub(r"(?<=etcd_quota_bytes = )\d+", str(quota_bytes), path.read_text()))
+
+
+async def restart_with_quota(servers, quota_bytes):
+    kill_and_set_quota(servers, quota_bytes)
     await start_servers(servers)
 
 
@@ -200,22 +209,31 @@ async def test_restart_after_the_alarm_replays_no_refused_put(start_metadata_clu
 
 
 async def test_member_without_disk_space_stops_until_it_can_defragment(start_metadata_cluster):
-    a, b, c = (await start_metadata_cluster(3, etcd_quota_bytes=QUOTA_BYTES)).servers
+    """The files grow before the quota is set, since the first alarm would leave some below it."""
+
+    async def have_peers_defragmented():
+        sizes = [await read_database_bytes(server) for server in (a, b)]
+        return max(sizes) <= (1 - MIN_FREE_SHARE) * QUOTA_BYTES
+
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
     member_id = await read_member_id(c)
     c.stop()
     directory = get_database_path(c.config).parent
     content = (directory / "db").read_bytes()
-    with mount_memory_directory(directory, 3 * QUOTA_BYTES):
+    with mount_memory_directory(directory, 8 * QUOTA_BYTES):  # etcd preallocates part of it.
         (directory / "db").write_bytes(content)
         await start_servers([c])
         async with connect(a) as store:
             puts = {f"live/{index}": VALUE for index in range(8)}
             await retry_until(lambda: store.commit(Transaction(puts=puts)))
-            psutil.Process(c.pid).suspend()  # It must not defragment before its disk is full.
-            await fill_database(store)
+        while min([await read_database_bytes(server) for server in servers]) <= QUOTA_BYTES:
+            await write_value(a, VALUE, "filler")
+        kill_and_set_quota(servers, QUOTA_BYTES)
         (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - 2**19))
-        c.resume()
+        for server in servers:
+            server.start()
         await wait_for_log(c, "etcd will be stopped.* a defragmentation needs(?s:.*)etcd exited")
+        await retry_until(have_peers_defragmented)  # Until then, a put renews the alarm.
         await write_value(a, b"2")
         async with connect_to_member(b) as store:
             assert await store.list_alarms() == []
