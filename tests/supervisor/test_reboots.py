@@ -20,6 +20,7 @@ from support.metadata_cluster import (
     read_record,
     read_value,
     restore_disk,
+    retry_until,
     start_servers,
     use_metadata_server,
     wait_for_log,
@@ -37,7 +38,7 @@ from layerfair.supervisor.clean_stop import is_confirmed_by_witnesses
 from layerfair.supervisor.disk import CleanStop, DiskRecord, Position, save_record
 from layerfair.supervisor.disk_proof import PositionCopies
 from layerfair.supervisor.etcd_process import get_etcd_directory
-from layerfair.supervisor.peers import PeerReport
+from layerfair.supervisor.peers import PeerReport, Peers
 from layerfair.supervisor.raft_log import read_log_end
 from layerfair.supervisor.service import PEER_POLL_INTERVAL_SECONDS
 from layerfair.supervisor.session_tokens import TokenIssuer, create_session
@@ -179,6 +180,17 @@ async def test_witness_is_not_needed_after_the_absent_server_has_returned(start_
     await stop_with_witness(cluster)
     await start_servers([c])
     await wait_until_recorded(c, [c])  # It has then compared its database with the witness's.
+    token = read_record(a).latest_stop.tokens["server-2"]
+    peers = Peers(b.config)  # It has no session, so its requests revoke no token.
+
+    async def has_received_revocation():
+        report = (await peers.fetch_named_reports(["server-3"])).get("server-3")
+        return report and token in report.revoked_tokens
+
+    try:  # The third server receives it with its next poll of the witness.
+        await retry_until(has_received_revocation, 3 * PEER_POLL_INTERVAL_SECONDS)
+    finally:
+        await peers.close()
     b.kill()
     await start_servers([a])
 
