@@ -57,7 +57,7 @@ The Gram matrix needs about 10 core-s at 128 integer products a cycle, one pass 
 
 ## 0.4.0 (cd14299) against 0.5.0 (36f4af1)
 
-[Performance](../docs/performance.md#the-reference-load-on-one-machine) has the command. Three alternating runs each, on an otherwise idle 32-core AMD EPYC VM
+[Performance](../docs/performance.md#method) has the command. Three alternating runs each, on an otherwise idle 32-core AMD EPYC VM
 with 128 GiB on a shared host. All 24 models matched the float64 reference (largest error 0.60 of the tolerance). In round 4, the coordinator and one more server
 were killed 0.56-0.69 s after the close, so that round's uploads say nothing about a failure.
 

@@ -32,6 +32,7 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
 from layerfair.supervisor.bolt_file import find_structural_damage
 from layerfair.supervisor.database_rebuild import rebuild_database
+from layerfair.supervisor.etcd_cluster import POSITIONS_PREFIX
 from layerfair.supervisor.etcd_process import get_database_path, list_snapshot_paths
 from layerfair.supervisor.key_repair import KeyChange, apply_changes, get_retained_database_path
 from layerfair.supervisor.peers import Peers
@@ -46,12 +47,21 @@ etcd_process._FIXED_FLAGS["auto-compaction-retention"] = "1h"
 """
 
 
+async def have_positions_moved(server):
+    """Until then, the receipt's page may hold one, and etcd would crash on reading it."""
+    async with connect(server) as store:
+        snapshot = await store.read("padding-1", Range(POSITIONS_PREFIX, is_prefix=True))
+    revision = snapshot.get("padding-1").revision
+    return all(entry.revision > revision for entry in snapshot.list(POSITIONS_PREFIX))
+
+
 async def stop_third_server(cluster, script=POSTPONE_COMPARISONS):
     """The third server will receive the first one's database."""
     leader, follower, _ = servers = cluster.servers
     await write_value(leader, ORIGINAL_VALUE, "receipt")  # Without a checksum.
     for index in range(8):  # The key's page is then no longer rewritten.
         await write_value(leader, bytes(4096), f"padding-{index}")
+    await retry_until(lambda: have_positions_moved(leader))
     stop_servers(servers)
     for server in servers:
         server.command[1:2] = ["-c", script]
