@@ -47,12 +47,16 @@ etcd_process._FIXED_FLAGS["auto-compaction-retention"] = "1h"
 """
 
 
-async def have_positions_moved(server):
-    """Until then, the receipt's page may hold one, and etcd would crash on reading it."""
-    async with connect(server) as store:
+async def remove_earlier_positions(server):
+    """Return whether the receipt's page now holds none, which would depend on the timing."""
+    async with connect_to_member(server) as store:
         snapshot = await store.read("padding-1", Range(POSITIONS_PREFIX, is_prefix=True))
-    revision = snapshot.get("padding-1").revision
-    return all(entry.revision > revision for entry in snapshot.list(POSITIONS_PREFIX))
+        revision = min(entry.revision for entry in snapshot.list(POSITIONS_PREFIX))
+        if revision < snapshot.get("padding-1").revision:
+            return False
+        body = {"revision": snapshot.revision, "physical": True}
+        await store.gateway.call("kv/compaction", body, 60)
+    return True
 
 
 async def stop_third_server(cluster, script=POSTPONE_COMPARISONS):
@@ -61,7 +65,7 @@ async def stop_third_server(cluster, script=POSTPONE_COMPARISONS):
     await write_value(leader, ORIGINAL_VALUE, "receipt")  # Without a checksum.
     for index in range(8):  # The key's page is then no longer rewritten.
         await write_value(leader, bytes(4096), f"padding-{index}")
-    await retry_until(lambda: have_positions_moved(leader))
+    await retry_until(lambda: remove_earlier_positions(leader))
     stop_servers(servers)
     for server in servers:
         server.command[1:2] = ["-c", script]
