@@ -54,7 +54,7 @@ class AggregatorStrategy:
 
     Unless `send_evaluations` is false, a round's participants also evaluate the version that it
     produced, and compare the open candidate with the release, as they do on a server. Unless
-    `send_references` is false, those that have seen a release then send their references.
+    `send_references` is false, each member sends its reference after its first training.
     """
 
     def __init__(self, federation: Federation, options: Options | None = None) -> None:
@@ -95,6 +95,8 @@ class AggregatorStrategy:
                 self.aggregator.weights, absent_indices, round_number
             )
             self._compare_candidate(indices, round_number)
+            if self.aggregator.stand_ins.forward:
+                self._build_references(indices)
         result = self.aggregator.aggregate_matrix(
             summaries,
             np.concatenate([updates.deltas[:, columns] for columns in self._columns], axis=1),
@@ -131,8 +133,6 @@ class AggregatorStrategy:
             return
         indices = indices[[member_ids[i] not in releases.record.evaluations for i in indices]]
         release = releases.current
-        if release and self.aggregator.stand_ins.forward:
-            self._build_references(indices)
         self.submit_pairs(
             self.evaluate_weights(candidate.weights, indices, round_number),
             self.evaluate_weights(release.weights, indices, round_number) if release else None,
