@@ -12,7 +12,7 @@
   - A member's interval was zero for scores of 0 and 1, so one missed row was a clear fall. Its variance now comes from the mean of both scores.
   - Only members with many rows can show a small fall clearly. Without `excuse_levelling`, over k of them could block a larger gain of the worst-off for ever.
   - Without a confusion matrix, the number of fraud rows is unknown. A recall and the average precision then presume 1%. The AUC does not, because that would omit
-    every member with up to 200 rows of a balanced task. Such members' noise can therefore still decide rule 3 by the AUC. A model reviewer found that it also counted as over k clear falls,
+    every member with up to 200 rows of a balanced task. [Its own values](auc-noise-without-matrix.md) now identify such members. A model reviewer found that their noise also counted as over k clear falls,
     and refused a better model for good in 10 of 100 runs. A single member's interval therefore presumes 1% in every metric, except for a delay.
 - **Rejected:** Weights that rise to 1 when the small members change together. The late members then reached 68 instead of 73.
 - **Cost:** See [the benchmark](../release-decision.md#equal-weights). The ranking no longer removes the noise of members with three or more rows of a class.

@@ -183,3 +183,17 @@ async def test_ranking_reads_the_metadata_of_several_rounds_at_once(store, best_
         best = await read_best_version(context, list(map(summarize_round, rounds)), None)
     assert best.version == best_version
     assert read.call_count == 3  # The settings, and two batches of rounds.
+
+
+@pytest.mark.parametrize(("positive_count", "expected"), [(1, 1), (70, 2)])
+def test_one_fraud_row_does_not_decide_without_a_confusion_matrix(positive_count, expected):
+    def create_auc_round(version, auc, other_auc):
+        pair_count = positive_count * (340 - positive_count)
+        members = [((round(auc * pair_count) | 1) / pair_count, 340), *[(other_auc, 10**5)] * 9]
+        evaluations = tuple(
+            StoredEvaluation(str(index), version, 1, 0.9, count, metrics={"auc": value})
+            for index, (value, count) in enumerate(members)
+        )
+        return replace(create_round(version, [(1, 0.9)] * 10), evaluations=evaluations)
+
+    assert rank_rounds(create_auc_round(1, 0.4, 0.85), create_auc_round(2, 0.95, 0.81)) == expected

@@ -126,10 +126,94 @@ def test_common_fall_of_members_with_one_or_two_fraud_rows_is_refused(metric):
     assert set(outcomes) == {"lost"}
 
 
-@mark_known_issue("without a confusion matrix, all rows count toward the precision of an AUC")
 def test_auc_noise_without_confusion_matrices_decides_nothing():
     outcomes = set()
     for alliance in list_alliances(small_share=0, tiny_share=0.4):
         alliance.has_matrices = False
         outcomes.add(alliance.decide_candidate("auc", 0.78, 0.75))
-    check_promise(outcomes == {"won"}, outcomes)
+    assert outcomes == {"won"}
+
+
+class RankedAlliance(Alliance):
+    """Each AUC is computed from the ranks of sampled rows, and sent without a confusion matrix."""
+
+    def __init__(self, *arguments, convert_auc=float, fraud_share=0.01):
+        super().__init__(*arguments)
+        self.convert_auc = convert_auc
+        self.fraud_counts = np.minimum(self.fraud_counts, 200)
+        factors = self.generator.uniform(0.6, 3, len(self.member_ids)) / fraud_share
+        self.row_counts = np.minimum(self.fraud_counts * factors, 2000).astype(int)
+
+    def evaluate_pair(self, metric, index, true_scores):
+        count, row_count = int(self.fraud_counts[index]), int(self.row_counts[index])
+        errors = self.generator.normal(size=(3, row_count))
+        errors = CORRELATION**0.5 * errors[2] + (1 - CORRELATION) ** 0.5 * errors[:2]
+        summaries = []
+        for outputs, true_score in zip(errors, true_scores, strict=True):
+            fraud_outputs = outputs[:count] + 2**0.5 * NormalDist().inv_cdf(true_score)
+            ranks = np.searchsorted(np.sort(outputs[count:]), fraud_outputs)
+            auc = float(self.convert_auc(ranks.mean() / (row_count - count)))
+            summary = summarize_evaluation(Evaluation(0.1, 0.99, row_count, metrics={"auc": auc}))
+            if self.has_matrices:
+                balanced_count = round(4 * count * (1 - count / row_count))
+                summary = replace(summary, balanced_sample_count=balanced_count)
+            summaries.append(summary)
+        return PairedEvaluation(*summaries)
+
+
+@pytest.mark.parametrize(
+    "convert_auc",
+    [
+        float,
+        np.float32,
+        pytest.param(
+            lambda auc: round(auc, 2),
+            marks=mark_known_issue("a rounded AUC does not show the number of fraud rows"),
+        ),
+    ],
+)
+@pytest.mark.parametrize("gain", [0.01, -0.005])
+def test_close_auc_decision_is_the_same_without_confusion_matrices(convert_auc, gain):
+    for seed in range(30):
+        outcomes = set()
+        for has_matrices in (True, False):
+            alliance = RankedAlliance(seed, 60, 0, 0.4, convert_auc=convert_auc)
+            alliance.has_matrices = has_matrices
+            outcomes.add(alliance.decide_candidate("auc", 0.75 + gain, 0.75))
+        check_promise(len(outcomes) == 1, seed)
+
+
+@pytest.mark.parametrize("convert_auc", [float, np.float32, lambda auc: round(auc, 2)])
+def test_small_members_of_a_balanced_task_count_without_confusion_matrices(convert_auc):
+    for seed in SEEDS:
+        alliance = RankedAlliance(seed, 60, 0.2, 0, convert_auc=convert_auc, fraud_share=0.4)
+        alliance.has_matrices = False
+        candidate = np.where(alliance.is_small, 0.62, 0.76)
+        assert alliance.decide_candidate("auc", candidate, 0.75) == "lost"
+
+
+@pytest.mark.parametrize(
+    ("auc_count", "auc", "expected_outcome", "harmed_count"),
+    [(16, 0.5, "lost", 0), (16, 0.9, "won", 0), (2, 0.5, "won", 2)],
+)
+def test_clear_falls_count_in_a_metric_that_most_members_omit(
+    auc_count, auc, expected_outcome, harmed_count
+):
+    def summarize_scores(index, accuracy, auc):
+        metrics = {"auc": auc} if index < auc_count else None
+        return summarize_evaluation(Evaluation(0.1, accuracy, 10_000, metrics=metrics))
+
+    evaluations = {
+        f"m{i}": PairedEvaluation(summarize_scores(i, 0.99, auc), summarize_scores(i, 0.97, 0.9))
+        for i in range(40)
+    }
+    decision, _ = decide_candidate(
+        ReleaseState(harm_delay_count=3),
+        evaluations,
+        list(evaluations),
+        age=9,
+        interval=10,
+        has_release=True,
+        active_count=40,
+    )
+    assert (decision.outcome, len(decision.harmed_member_ids)) == (expected_outcome, harmed_count)

@@ -392,7 +392,7 @@ def test_an_undefined_auc_keeps_the_balanced_accuracy_of_several_classes():
     assert validate_evaluation(Evaluation(0.5, 0.9, 10, None, metrics)).confusion_matrix is None
 
 
-@pytest.mark.parametrize("auc", [float("nan"), 0])
+@pytest.mark.parametrize("auc", [float("nan"), 0, 0.0, np.float32(0)])
 def test_an_undefined_auc_marks_rows_of_one_class(auc):
     result = (0.5, 10, {"accuracy": 0.9, "ROC-AUC": auc})
     summary = reduce_evaluation(
@@ -400,6 +400,24 @@ def test_an_undefined_auc_marks_rows_of_one_class(auc):
     )
     assert (summary.balanced_sample_count, summary.accuracy) == (0, 0.9)
     assert (summary.balanced_accuracy, summary.recall, summary.precision) == (None, None, None)
+    assert "auc" not in (summary.metrics or {})
+
+
+@pytest.mark.parametrize(
+    ("accuracy", "matrix", "metrics", "expected_auc"),
+    [
+        (0.1, None, {}, 0.0),
+        (0.9, None, {"average_precision": 0.1}, 0.0),
+        (0.9, None, {"balanced_accuracy": 0.5}, 0.0),
+        (0.9, [[9, 0], [1, 0]], {}, 0.0),
+        (0.1, [[1, 9], [0, 0]], {}, None),
+    ],
+)
+def test_an_auc_of_zero_is_kept_only_for_rows_of_two_classes(
+    accuracy, matrix, metrics, expected_auc
+):
+    evaluation = validate_evaluation(Evaluation(0.5, accuracy, 10, matrix, metrics | {"auc": 0.0}))
+    assert (evaluation.metrics or {}).get("auc") == expected_auc
 
 
 def test_a_score_may_be_the_integer_0_or_1():

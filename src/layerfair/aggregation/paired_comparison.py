@@ -10,6 +10,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair.aggregation.auc_resolution import PRESUMED_RARE_SHARE, infer_balanced_sample_count
 from layerfair.aggregation.fairness_score import count_effective_rows
 from layerfair.aggregation.ranks import get_ranked_value
 from layerfair.aggregation.records import EvaluationSummary, FloatArray
@@ -34,8 +35,6 @@ _FORGETTING_RATE = 0.05
 _CLEAR_CHANGE = 0.05
 # The `balanced_sample_count` of two rows of a rare class, where one row moves a recall by half.
 _MAX_NOISY_SAMPLE_COUNT = 8
-# The share of the rare class, for a member that sends no confusion matrix.
-_PRESUMED_RARE_SHARE = 0.01
 # The number of standard errors by which such members must differ from the others, as a group.
 _MIN_NOISY_DEVIATION = 2.5
 # A smaller difference of scores is a rounding error.
@@ -142,15 +141,29 @@ def list_score_pairs(
     return [pairs for pairs in all_pairs if len(pairs.member_ids) >= min_count]
 
 
+def list_minority_pairs(
+    evaluations: Mapping[str, PairedEvaluation], pairs: ScorePairs, primary_metric: Metric
+) -> list[ScorePairs]:
+    """Return the scores in each metric that precedes `pairs.metric`, but that too few report."""
+    metrics = list_compared_metrics(primary_metric)
+    all_pairs = (
+        collect_score_pairs(evaluations, m) for m in metrics[: metrics.index(pairs.metric)]
+    )
+    return [other for other in all_pairs if other.member_ids]
+
+
 def estimate_row_count(
-    metric: Metric, sample_count: int, balanced_sample_count: int | None
+    metric: Metric, sample_count: int, balanced_sample_count: int | None, scores: Collection[float]
 ) -> float:
     """Return `count_effective_rows`. Some scores are means over only the rows of the rare class.
 
     Without a confusion matrix, counting all rows for them would make one missed row a clear fall.
+    `scores` are those of one or more models on these rows.
     """
     if metric != "auc" and is_ranking_metric(metric):
         return _presume_row_count(metric, sample_count, balanced_sample_count)
+    if metric == "auc" and balanced_sample_count is None:
+        balanced_sample_count = infer_balanced_sample_count(sample_count, scores)
     return count_effective_rows(metric, sample_count, balanced_sample_count)
 
 
@@ -158,7 +171,7 @@ def _presume_row_count(
     metric: Metric, sample_count: int, balanced_sample_count: int | None
 ) -> float:
     if balanced_sample_count is None:
-        balanced_sample_count = 4 * math.ceil(_PRESUMED_RARE_SHARE * sample_count)
+        balanced_sample_count = 4 * math.ceil(PRESUMED_RARE_SHARE * sample_count)
     return count_effective_rows(metric, sample_count, balanced_sample_count)
 
 
@@ -166,14 +179,13 @@ def collect_score_pairs(evaluations: Mapping[str, PairedEvaluation], metric: Met
     """Return the scores of the members that report `metric`, which may be none."""
     rows = {}
     for member_id, pair in evaluations.items():
-        scores = [_get_score(e, metric) for e in (pair.candidate, pair.release or pair.candidate)]
+        candidate = _get_score(pair.candidate, metric)
+        release = _get_score(pair.release or pair.candidate, metric)
         counts = pair.candidate.sample_count, pair.candidate.balanced_sample_count
-        if None not in scores:
-            rows[member_id] = (
-                *scores,
-                estimate_row_count(metric, *counts),
-                _presume_row_count(metric, *counts),
-            )
+        if candidate is not None and release is not None:
+            row_count = estimate_row_count(metric, *counts, (candidate, release))
+            min_row_count = min(row_count, _presume_row_count(metric, *counts))
+            rows[member_id] = candidate, release, row_count, min_row_count
     columns = np.array(list(rows.values()), np.float64).reshape(-1, 4).T
     return ScorePairs(metric, list(rows), *columns)
 

@@ -42,6 +42,7 @@ from layerfair.aggregation.paired_comparison import (
     estimate_gains,
     estimate_unserved_gain,
     has_clipped_loss,
+    list_minority_pairs,
     list_score_pairs,
     record_attendance,
     record_release,
@@ -319,7 +320,7 @@ def _compare_models(
         margin *= state.delayed_count < MAX_MISSED_COUNT
         counted = drop_noisy_members(pairs, outlier_limit)
         credit = estimate_unserved_gain(counted, state.members, outlier_limit, margin)
-        compared = [pairs]
+        compared = [*list_minority_pairs(measured, pairs, primary_metric), pairs]
         if result is None:
             result = _compare_scores(pairs, state.members, outlier_limit, margin, credit)
             for other in all_pairs[1:]:
@@ -356,8 +357,9 @@ def describe_harm(
     members = record_scores({}, pairs)
     result = _compare_scores(pairs, members, outlier_limit)
     win = _Result(True, "", is_clear=bool(result and result.has_won and result.is_clear))
+    compared = [*list_minority_pairs(evaluations, pairs, primary_metric), pairs]
     result, _ = _check_harm(
-        win, ReleaseState(), evaluations, [pairs], outlier_limit, primary_metric
+        win, ReleaseState(), evaluations, compared, outlier_limit, primary_metric
     )
     return None if result.has_won else result.reason
 
@@ -372,7 +374,8 @@ def _check_harm(
 ) -> tuple[_Result, ReleaseState]:
     """Return a loss if `win` harms members that its gains omit or clip, and otherwise `win`.
 
-    The last of `compared` is the deciding metric. Those before it tie, but only after clipping.
+    The last of `compared` is the deciding metric. Those before it tie, but only after clipping, or
+    too few members report them.
     """
     deciding = compared[-1]
     counted = [drop_noisy_members(pairs, outlier_limit) for pairs in compared]

@@ -17,6 +17,8 @@ MAX_LOSS = 1e30
 MAX_METRIC_COUNT = 16
 MAX_METRIC_NAME_BYTES = 48
 _REQUIRED: Any = object()
+# Keras and TorchMetrics return 0 for these if the rows have one class.
+_ZERO_DEFAULT_METRICS = frozenset(("auc", "average_precision"))
 
 
 @dataclass(frozen=True)
@@ -32,7 +34,8 @@ class Evaluation:
     """Entry [i][j] counts the rows of true class i that were predicted as class j."""
     metrics: Mapping[str, float] | None = None
     """Further scores by name, such as {"auc": 0.91}. A NaN or infinite one is omitted.
-    Without `confusion_matrix`, an AUC of NaN means that the rows have one class."""
+    Without `confusion_matrix`, an AUC of NaN means that the rows have one class. So does one of 0
+    beside an accuracy above 0.5."""
     uses_local_tensors: bool = False
     """Whether the evaluated model also had tensors that stay with the member."""
 
@@ -100,8 +103,8 @@ def is_valid_metric_name(name: object) -> bool:
     )
 
 
-def _validate_metrics(value: Any) -> dict[str, float] | None:
-    """Return the finite scores sorted by name, or None if there are none."""
+def _validate_metrics(value: Any, has_one_class: bool) -> dict[str, float] | None:
+    """Return the defined scores sorted by name, or None if there are none."""
     if not isinstance(value, Mapping) or len(value) > MAX_METRIC_COUNT:
         raise InvalidUpdateError(
             f"metrics must map at most {MAX_METRIC_COUNT} names to numbers, received {value!r:.80}"
@@ -113,6 +116,8 @@ def _validate_metrics(value: Any) -> dict[str, float] | None:
                 f"received {name!r:.80}"
             )
     scores = {name: validate_score(f"metrics[{name!r}]", value[name]) for name in sorted(value)}
+    if has_one_class:
+        scores |= {name: scores.get(name) or None for name in _ZERO_DEFAULT_METRICS}
     return {name: score for name, score in scores.items() if score is not None} or None
 
 
@@ -120,13 +125,16 @@ def _has_one_class(accuracy: Any, metrics: Any) -> bool:
     """Libraries return an AUC of NaN for rows of one class, which must not count as an omission.
 
     They also do if one of several classes is missing. The balanced accuracy then has its own value.
+    A measured AUC of 0 ranks every row of one class below all others, so its accuracy is low.
     """
     if not isinstance(metrics, Mapping):
         return False
     scores = {str(name): _convert_number(value) or 0.0 for name, value in metrics.items()}
-    difference = scores.get("balanced_accuracy", math.nan) - (_convert_number(accuracy) or 0.0)
+    accuracy = _convert_number(accuracy) or 0.0
+    difference = scores.get("balanced_accuracy", math.nan) - accuracy
     is_undefined = any(is_ranking_metric(n) and math.isnan(score) for n, score in scores.items())
-    return is_undefined and not abs(difference) > 1e-6
+    is_zero = {scores[name] for name in _ZERO_DEFAULT_METRICS & scores.keys()} == {0.0}
+    return (is_undefined or (is_zero and accuracy > 0.5)) and not abs(difference) > 1e-6
 
 
 def validate_evaluation(evaluation: Evaluation) -> Evaluation:
@@ -146,11 +154,13 @@ def validate_evaluation(evaluation: Evaluation) -> Evaluation:
         accuracy = validate_score("accuracy", accuracy)
     elif matrix is None and _has_one_class(accuracy, metrics):
         matrix = ((sample_count, 0), (0, 0))  # It marks rows of one class, and gives no score.
+    matrix = None if matrix is None else _validate_confusion_matrix(matrix)
+    has_one_class = matrix is not None and sum(map(any, matrix)) == 1
     return Evaluation(
         loss=loss,
         accuracy=None if accuracy is None else _validate_number("accuracy", accuracy, 1),
         sample_count=sample_count,
-        confusion_matrix=None if matrix is None else _validate_confusion_matrix(matrix),
-        metrics=None if metrics is None else _validate_metrics(metrics),
+        confusion_matrix=matrix,
+        metrics=None if metrics is None else _validate_metrics(metrics, has_one_class),
         uses_local_tensors=evaluation.uses_local_tensors,
     )

@@ -4,6 +4,7 @@ Options and measurements: journal/bugs/one-row-decides-best-version.md.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -65,7 +66,9 @@ def _collect_scores(tables: Sequence[ScoreTable], metric: str) -> tuple[FloatArr
     member_ids = sorted({member_id for table in tables for member_id in table.rows})
     scores = np.full((len(tables), len(member_ids)), np.nan)
     row_counts = np.zeros_like(scores)
-    for table, table_scores, table_counts in zip(tables, scores, row_counts, strict=True):
+    # The entries of one member that have the same counts are presumed to be of the same rows.
+    table_indexes = defaultdict(list)
+    for table_index, (table, table_scores) in enumerate(zip(tables, scores, strict=True)):
         for index, row in enumerate(map(table.rows.get, member_ids)):
             if row is None:
                 continue
@@ -73,10 +76,13 @@ def _collect_scores(tables: Sequence[ScoreTable], metric: str) -> tuple[FloatArr
             if row.failed_version is not None:
                 table_scores[index] = np.nan if metric == "loss" else 0.0
             elif score is not None:
-                row_count = estimate_row_count(
-                    metric, row.sample_count or 0, row.balanced_sample_count
-                )
-                table_scores[index], table_counts[index] = score, max(1, row_count)
+                table_scores[index] = score
+                key = index, row.sample_count or 0, row.balanced_sample_count
+                table_indexes[key].append(table_index)
+    for (index, sample_count, balanced_count), indexes in table_indexes.items():
+        member_scores = scores[indexes, index].tolist()
+        row_count = estimate_row_count(metric, sample_count, balanced_count, member_scores)
+        row_counts[indexes, index] = max(1, row_count)
     return scores, row_counts
 
 

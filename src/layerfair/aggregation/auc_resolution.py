@@ -1,0 +1,50 @@
+"""Recognize a member with one or two rows of a class from the values of its AUC.
+
+With p such rows among n, the AUC is a multiple of 1 / (2 p (n - p)), since a tie counts half.
+Measurements: journal/bugs/auc-noise-without-matrix.md.
+"""
+
+import math
+from collections.abc import Collection
+
+import numpy as np
+
+from layerfair.aggregation.fairness_score import count_balanced_samples
+
+# The share of the rare class, for a member that sends no confusion matrix.
+PRESUMED_RARE_SHARE = 0.01
+_MIN_RARE_SHARE = 0.001
+# The probability with which the AUCs of other rows may be such multiples within their precision.
+_MAX_COINCIDENCE = 0.02
+_MAX_DECIMAL_COUNT = 6
+_FLOAT32_ERROR, _FLOAT64_ERROR = 5e-7, 1e-12
+
+
+def infer_balanced_sample_count(sample_count: int, aucs: Collection[float]) -> int | None:
+    """Return `count_balanced_samples` if `aucs`, of the same rows, show one or two of a class.
+
+    Values with few digits may be rounded. They count only if they are exact multiples, and imply
+    a plausible share. Every even `sample_count` allows quarters, so those show least.
+    """
+    min_share = _MIN_RARE_SHARE if any(auc % 0.25 for auc in aucs) else PRESUMED_RARE_SHARE
+    for rare_count in range(1, min(2, sample_count // 2) + 1):
+        other_count = sample_count - rare_count
+        denominator = 2 * rare_count * other_count
+        errors = {auc: abs(auc - round(auc * denominator) / denominator) for auc in aucs}
+        if any(error > _estimate_rounding_error(auc) for auc, error in errors.items()):
+            continue
+        coincidence = math.prod(
+            min(1.0, 2 * denominator * _estimate_rounding_error(auc)) for auc in errors
+        )
+        is_exact = max(errors.values()) <= _FLOAT64_ERROR
+        if coincidence <= _MAX_COINCIDENCE or (is_exact and rare_count >= min_share * sample_count):
+            return count_balanced_samples([[other_count, 0], [0, rare_count]])
+    return None
+
+
+def _estimate_rounding_error(value: float) -> float:
+    """Return how far `value` may be from the exact AUC, judging by its digits."""
+    if round(value, _MAX_DECIMAL_COUNT) == value:
+        decimal_count = len(f"{value:.{_MAX_DECIMAL_COUNT}f}".rstrip("0").partition(".")[2])
+        return 0.5 * 10.0**-decimal_count
+    return _FLOAT32_ERROR if float(np.float32(value)) == value else _FLOAT64_ERROR
