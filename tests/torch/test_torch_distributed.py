@@ -36,6 +36,15 @@ def add_noise(update):
 with pytest.raises(LayerfairError if rank else ZeroDivisionError, match="no noise"):
     adapter.run_member(kit, create_model(), train, evaluate, distributed=True, add_noise=add_noise)
 
+def evaluate_or_raise(model):
+    return 1 / 0 if rank in failing_ranks else evaluate(model)
+
+for failing_ranks in ([0], [1], [0, 1]):
+    error_type = ZeroDivisionError if rank in failing_ranks else LayerfairError
+    with pytest.raises(error_type, match="by zero|on another rank") as raised:
+        adapter.run_member(kit, create_model(), train, evaluate_or_raise, distributed=True)
+    torch.distributed.barrier()  # Both processes survive, and keep their tracebacks.
+
 reference, uploads = Reference(create_model()), capture_uploads(pytest.MonkeyPatch())
 reference.train_epoch(torch.optim.Adam(reference.model.parameters()))
 model = nn.parallel.DistributedDataParallel(create_model(), gradient_as_bucket_view=True)

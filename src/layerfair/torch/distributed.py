@@ -1,6 +1,7 @@
 """One member loop for all ranks of a torch.distributed job. Only rank 0 contacts the servers."""
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from datetime import timedelta
 from typing import Any, Literal
 
@@ -35,30 +36,44 @@ class DistributedModel(TorchModel):
         super().__init__(state, evaluate)
         self._settings = settings
         self._received_arrays: Arrays = {}
-        self._is_evaluating = False
+        self._is_evaluating = self._has_final_command = False
         self.is_sender = distributed.get_rank() == 0
         self._group = distributed.new_group(backend="gloo", timeout=_COMMAND_TIMEOUT)
 
     def iterate_versions(self, run_loop: Callable[[LocalModel], Iterator[int]]) -> Iterator[int]:
         """Yield on every rank the versions of `run_loop`, which is called on rank 0."""
-        if self.is_sender:
-            try:
-                for version in run_loop(self):
-                    self._send_command("train", version)
-                    yield version
-            except Exception as error:
-                # After an error in `evaluate`, the other ranks may have failed too, or be in it.
-                if isinstance(error, LayerfairError) or not self._is_evaluating:
+        try:
+            yield from self._send_versions(run_loop) if self.is_sender else self._receive_versions()
+        finally:
+            if not self._has_final_command:
+                self._close_group()
+
+    def _close_group(self) -> None:
+        """End the other ranks' waits for a command. Unlike a command, this cannot block."""
+        with suppress(ValueError):  # The program has destroyed all groups.
+            distributed.destroy_process_group(self._group)
+        del self._group  # The last reference keeps the connections open.
+
+    def _send_versions(self, run_loop: Callable[[LocalModel], Iterator[int]]) -> Iterator[int]:
+        try:
+            for version in run_loop(self):
+                self._send_command("train", version)
+                yield version
+        except Exception as error:
+            # After an error in `evaluate`, the other ranks may be in one of its collectives.
+            if not self._is_evaluating:
+                with suppress(LayerfairError):
                     self._send_command("fail", str(error) or repr(error))
-                raise
-            self._send_command("stop")
-        else:
-            default_settings = dict(self._settings)
-            try:
-                yield from self._receive_commands()
-            finally:
-                self._settings.clear()
-                self._settings.update(default_settings)
+            raise
+        self._send_command("stop")
+
+    def _receive_versions(self) -> Iterator[int]:
+        default_settings = dict(self._settings)
+        try:
+            yield from self._receive_commands()
+        finally:
+            self._settings.clear()
+            self._settings.update(default_settings)
 
     def evaluate_weights(self) -> Evaluation:
         self._send_command(
@@ -86,13 +101,24 @@ class DistributedModel(TorchModel):
         super().discard_training()
 
     def _send_command(self, command: _Command, *arguments: object) -> None:
-        distributed.broadcast_object_list([(command, *arguments)], src=0, group=self._group)
+        self._broadcast_message((command, *arguments))
+
+    def _broadcast_message(self, message: Any = None) -> Any:
+        """Return rank 0's `message`."""
+        try:
+            distributed.broadcast_object_list(messages := [message], src=0, group=self._group)
+        except RuntimeError as error:
+            cause = str(error)  # Its traceback would keep the group's connections open.
+        else:
+            self._has_final_command = messages[0][0] in ("fail", "stop")
+            return messages[0]
+        raise LayerfairError(
+            f"the member loop has ended on another rank; see that rank's error or log: {cause}"
+        )
 
     def _receive_commands(self) -> Iterator[int]:
         while True:
-            messages: list[Any] = [None]
-            distributed.broadcast_object_list(messages, src=0, group=self._group)
-            match messages[0]:
+            match self._broadcast_message():
                 case ("evaluate", arrays, settings, metric):
                     load_arrays(self.state.module, arrays)
                     self._received_arrays = arrays
