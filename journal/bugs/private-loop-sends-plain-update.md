@@ -12,6 +12,5 @@
   `test_an_interrupted_round_is_kept_or_repeated_whole` showed.
 - **Rejected:** Holding whenever Opacus is installed, which would cost every plain member in such an environment a training.
 - **Cost:** A plain program that imports Opacus trains once more after an interrupted upload.
-- **Remaining:** See [the next fix](installed-program-sends-plain-update.md).
-- **Tests:** `test_an_unsent_update_is_discarded_if_it_discloses_more`, `test_loop_that_starts_opacus_in_its_body_discards_a_plain_update`,
-  `test_opacus_is_predicted_before_the_body_imports_it`.
+- **Replaced:** [The next fix](installed-program-sends-plain-update.md) holds the update wherever Opacus is installed, after all.
+- **Tests:** `test_an_unsent_update_is_discarded_if_it_discloses_more`, `test_loop_that_starts_opacus_in_its_body_discards_a_plain_update`.

@@ -150,6 +150,33 @@ def test_a_held_update_that_the_servers_have_keeps_its_round(tmp_path, monkeypat
     assert dict(late_updates.get("rounds", ())) == {0: 2}
 
 
+def test_a_held_update_of_an_earlier_version_follows_the_first_training(tmp_path, monkeypatch):
+    events, submit_file = [], Client.submit_file
+
+    def record_upload(client, base, *arguments):
+        events.append(base.version)
+        if len(events) == 1:
+            raise KeyboardInterrupt
+        return submit_file(client, base, *arguments)
+
+    def record_training(model):
+        events.append("training")
+        train(model)
+
+    monkeypatch.setattr("layerfair.torch.local_model.may_start_opacus", lambda: True)
+    with create_cluster(tmp_path, create_model()) as cluster:
+        kit_directory = cluster.member_kits["a"]
+        with monkeypatch.context() as patch:
+            patch.setattr(Client, "submit_file", record_upload)
+            with pytest.raises(KeyboardInterrupt):
+                adapter.run_member(kit_directory, create_model(), train, evaluate, once=True)
+        with Client(cluster.member_kits["b"]) as other_client:
+            publish_next_version(other_client)
+        monkeypatch.setattr(Client, "submit_file", record_upload)
+        adapter.run_member(kit_directory, create_model(), record_training, evaluate, once=True)
+    assert events == [0, "training", 0, 1]
+
+
 def test_a_removed_setting_returns_to_its_default_in_a_later_loop(tmp_path):
     model, settings, rates = create_model(), {"rate": 0.05}, []
     with create_cluster(tmp_path, model) as cluster:

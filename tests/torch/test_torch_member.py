@@ -136,6 +136,7 @@ RESTARTED_PROGRAM = """
 import sys, torch, layerfair.torch
 from layerfair import Evaluation
 
+sys.modules["opacus"] = None  # As if it were not installed.
 model, evaluate = torch.nn.Linear(4, 4), lambda _: Evaluation(1, 1, 1)
 assert not list(layerfair.torch.iterate_rounds(sys.argv[1], model, evaluate, once=True))
 """
@@ -153,7 +154,6 @@ def test_a_killed_member_sends_its_update_without_training_again(tmp_path):
                 process.kill()
         server.resume()
         initial_weight = model.weight.detach().clone()
-        # Unlike a plain member's program, the test process may have imported Opacus.
         subprocess.run([sys.executable, "-c", RESTARTED_PROGRAM, kit_directory], check=True)
         other_kit = cluster.member_kits["b"]
         versions = adapter.iterate_rounds(other_kit, model, lambda _: EVALUATION, once=True)

@@ -6,14 +6,13 @@ import random
 import re
 import subprocess
 import sys
-import sysconfig
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from support.gradients import capture_uploads, compute_loss, create_model
-from support.known_issues import check_promise, mark_known_issue
 from support.torch_models import (
     FEATURES,
     LABELS,
@@ -316,53 +315,35 @@ def test_loop_that_starts_opacus_in_its_body_discards_a_plain_update(
     assert sent_kinds == [False, True, True]
 
 
-@pytest.mark.parametrize(
-    ("statement", "expected"),
-    [
-        ("import json", False),
-        ("from opacus import PrivacyEngine", True),
-        ("import private_step", True),
-        ("from steps.private import train", True),
-    ],
-)
-def test_opacus_is_predicted_before_the_body_imports_it(tmp_path, statement, expected):
-    (tmp_path / "steps").mkdir()
-    (tmp_path / "opacus.py").touch()
-    for name in ("private_step.py", "steps/private.py"):
-        (tmp_path / name).write_text("import json, opacus")
-    (program := tmp_path / "member.py").write_text(
-        "from layerfair.client.opacus_usage import may_start_opacus\n"
-        f"def train():\n    {statement}\n"
-        "print(may_start_opacus())"
-    )
-    assert subprocess.check_output([sys.executable, program], text=True).strip() == str(expected)
+LATE_IMPORT_PROGRAM = """
+import importlib, sys
+from support.gradients import create_model
+from support.torch_models import adapter, evaluate
+from layerfair import Client
+from layerfair.client.outbox import load_update
+
+def print_privacy(client, *arguments):
+    path = client.transport.state_directory / "update.safetensors"
+    sys.exit(f"is_private={load_update(path, client.upload_dtype).is_private}")
+
+def train(model):
+    importlib.import_module(sys.argv[2]).train_privately(model)
+
+Client.submit_file = print_privacy
+adapter.run_member(sys.argv[1], create_model(), train, evaluate, once=True)
+"""
 
 
-def predict_opacus_in_installed_package(tmp_path, source):
-    environment = os.environ | {"PYTHONUSERBASE": str(tmp_path)}
-    directory = Path(sysconfig.get_path("purelib", "posix_user", {"userbase": str(tmp_path)}))
-    (directory / "trainer").mkdir(parents=True)
-    (directory / "opacus.py").touch()
-    (directory / "trainer/private_step.py").write_text("import opacus")
-    (directory / "trainer/__init__.py").write_text(source)
-    program = (
-        "import site, sys; sys.path.append(site.getusersitepackages()); import trainer\n"
-        "from layerfair.client.opacus_usage import may_start_opacus; print(may_start_opacus())"
-    )
-    return subprocess.check_output([sys.executable, "-c", program], env=environment) == b"True\n"
-
-
-@pytest.mark.parametrize("statement", ["import opacus", "from . import private_step", "import os"])
-def test_opacus_is_predicted_in_an_installed_package(tmp_path, statement):
-    is_predicted = predict_opacus_in_installed_package(tmp_path, f"def train():\n    {statement}")
-    assert is_predicted == (statement != "import os")
-
-
-@mark_known_issue("a module's name that is computed at run time is in no import statement")
-def test_opacus_is_predicted_behind_a_computed_module_name(tmp_path):
-    source = "import importlib\ndef train(config):\n    importlib.import_module(config.step_module)"
-    is_predicted = predict_opacus_in_installed_package(tmp_path, source)
-    check_promise(is_predicted, "a plain update would be sent before the private training")
+def test_opacus_behind_a_computed_module_name_discards_a_plain_update(tmp_path, monkeypatch):
+    pytest.importorskip("opacus")
+    monkeypatch.setattr(Client, "submit_file", Mock(side_effect=KeyboardInterrupt))
+    with create_cluster(tmp_path, create_model()) as cluster:
+        with pytest.raises(KeyboardInterrupt):
+            run_torch_member(kit := cluster.member_kits["a"], train, once=True)
+        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        command = [sys.executable, "-c", LATE_IMPORT_PROGRAM, kit, __name__]
+        result = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert result.stderr.splitlines()[-1] == "is_private=True"
 
 
 def test_noise_reaches_no_buffer_but_batch_statistics(tmp_path):

@@ -196,12 +196,7 @@ class _MemberLoop:
             commit_staged_tensors(self.client.transport.state_directory)
         else:
             delete_staged_tensors(self.client.transport.state_directory)
-        discard_disclosing_update(
-            self._outbox_path,
-            self.client.upload_dtype,
-            self.counter.is_private(),
-            self.local_model.is_local,
-        )
+        self._discard_disclosing_update()
         if self._must_hold_saved_update():
             self._delete_admitted_update()
         else:
@@ -278,6 +273,14 @@ class _MemberLoop:
             if counter.is_exhausted() and not counter.has_pending_update(version):
                 version -= 1  # The last update was refused, so no later version may follow.
 
+    def _discard_disclosing_update(self) -> None:
+        discard_disclosing_update(
+            self._outbox_path,
+            self.client.upload_dtype,
+            self.counter.is_private(),
+            self.local_model.is_local,
+        )
+
     def _must_hold_saved_update(self) -> bool:
         """Only a training shows whether the body starts Opacus, and no upload can be withdrawn."""
         return (
@@ -294,18 +297,16 @@ class _MemberLoop:
             delete_file(self._outbox_path)
 
     def _resolve_held_update(self, base: Model) -> bool:
-        """Return True if it replaces the training that has just ended. Otherwise delete it."""
+        """Return True if it replaces the training that has just ended. Else empty the outbox."""
         if not self._outbox_path.exists():
             return False
         held = load_update(self._outbox_path, self.client.upload_dtype).base
         if self.counter.is_private():
-            reason = "it is not known to have the noise of Opacus"
-        elif (held.version, held.digest) != (base.version, base.digest):
-            reason = f"that of version {base.version} supersedes it"
-        else:
+            self._discard_disclosing_update()
+        elif (held.version, held.digest) == (base.version, base.digest):
             return True
-        logger.warning("discarding the unsent update of version %d: %s", held.version, reason)
-        delete_file(self._outbox_path)
+        else:  # Its upload may have progress, which a member with short runs must not lose.
+            self._send_saved_update()
         return False
 
     def _has_contributed(self, status: Mapping[str, Any]) -> bool:
