@@ -150,7 +150,7 @@ def test_decimal_mark_is_decided_across_blocks_and_by_other_columns(tmp_path):
 @pytest.mark.parametrize(
     ("rows", "expected"),
     [
-        (["1.085;12.75", "1.102;3.20"], [1.085, 1.102]),
+        (["1.085;12.75", "1.102;3.20"], None),
         (["1,643;7", "2,59;7", "4,252;7"], [1.643, 2.59, 4.252]),
         (["1.085;03.2024", "1.102;12.2024"], None),
         (["1.085;10.45", "1.102;23.59"], None),
@@ -160,7 +160,7 @@ def test_decimal_mark_is_decided_across_blocks_and_by_other_columns(tmp_path):
         (["45.000;12.98", "52.300;03.75"], None),
         (["5.609;47.91", "850;64.19", "12.400;1.11"], None),
         (["5.609;7", "850;7", "12.431;7", "12.5;7", "7.215;7"], None),
-        (["1.085;12.75", "0;3.20"], [1.085, 0]),
+        (["1.085;7", "0;7", "0.975;7", "1.02;7"], [1.085, 0, 0.975, 1.02]),
     ],
 )
 def test_three_decimals_are_read_if_the_table_shows_its_mark(tmp_path, rows, expected):

@@ -2,13 +2,11 @@
 
 import csv
 import io
-from contextlib import suppress
 
 import numpy as np
 import pandas as pd
 import pytest
 from openpyxl import Workbook
-from support.known_issues import check_promise, mark_known_issue
 
 from layerfair.errors import ConfigurationError
 from layerfair.tables import read_table
@@ -240,28 +238,48 @@ def test_last_record_with_a_word_as_id_and_no_optional_cells_is_no_summary(tmp_p
     assert len(read_table(write_rows(tmp_path, [header, *rows], ","), ["fee"])) == 12
 
 
-@mark_known_issue("a mostly empty row with a new kind of text is taken for a note")
-def test_record_that_has_only_a_name_is_read(tmp_path):
-    rows = [[f"Shop {letter}", 5.5, "web"] for letter in "ABCDEF"]
-    path = write_rows(tmp_path, [["name", "amount", "channel"], *rows, ["Zed", "", ""]], ",")
-    with suppress(ConfigurationError):
-        rows = read_table(path, ["amount"])
-    check_promise(len(rows) == 7, "the table was refused")
+@pytest.mark.parametrize("name", ["Zed", "Shop G"])
+def test_record_that_has_only_a_name_is_refused_until_a_cell_is_marked_missing(tmp_path, name):
+    rows = [[f"Shop {letter}", 5.5, "web", "rent", "a"] for letter in "ABCDEF" * 5]
+    rows = [["name", *HEADER[1:]], *rows, [f"{name} 7", "", "", "", ""]]
+    with pytest.raises(ConfigurationError, match=r"row 32 .* write NA for a missing number"):
+        read_table(write_rows(tmp_path, rows, ","), ["amount"])
+    rows[-1][1] = "NA"
+    assert len(read_table(write_rows(tmp_path, rows, ","), ["amount"])) == 31
 
 
-@mark_known_issue("an unlabeled median is also a plausible record")
-def test_unlabeled_footer_with_a_median_is_no_record(tmp_path):
+@pytest.mark.parametrize("compute_statistic", [np.median, np.min, np.std])
+@pytest.mark.parametrize("filled_count", [1, 2])
+def test_unlabeled_footer_with_another_statistic_is_refused(
+    tmp_path, compute_statistic, filled_count
+):
     rows = [[100 + i, i**2 + 0.25, i % 7, "web", "rent"] for i in range(201)]
-    path = write_rows(tmp_path, [HEADER, *rows, ["", 10_000.25, "", "", ""]], ",")
-    with suppress(ConfigurationError):
-        check_promise(len(read_table(path, ["amount"])) == 201, "the median counts as a record")
+    numbers = compute_statistic([row[1 : 1 + filled_count] for row in rows], axis=0).tolist()
+    path = write_rows(tmp_path, [HEADER, *rows, ["", *numbers, "", "", ""][:5]], ",")
+    with pytest.raises(ConfigurationError, match=r"row 203 .* looks like a summary"):
+        read_table(path, ["amount"])
 
 
-@mark_known_issue("codes such as 1.11 and 47.91 look like amounts with a decimal point")
+@pytest.mark.parametrize("label", ["", "Median"])
+@pytest.mark.parametrize("row_count", [30, 201])
+def test_row_of_medians_without_a_gap_is_refused(tmp_path, label, row_count):
+    rows = [[100 + i, i**2, i % 7] for i in range(row_count)]
+    footer = [label, *np.median(rows, axis=0)[1:].tolist()]
+    with pytest.raises(ConfigurationError, match="looks like a summary"):
+        read_table(write_rows(tmp_path, [HEADER[:3], *rows, footer], ","), ["amount"])
+
+
+def test_last_record_without_an_id_may_have_the_usual_fee(tmp_path):
+    rows = [[100 + i, [9.99, 9.99, 4.5][i % 3], "web"] for i in range(30)]
+    path = write_rows(tmp_path, [["id", "fee", "channel"], *rows, ["", 9.99, "web"]], ",")
+    assert len(read_table(path, ["fee"])) == 31
+
+
 def test_thousands_beside_codes_of_varying_width_are_no_decimals(tmp_path):
     path = write_rows(tmp_path, [["income", "code"], ["45.000", "47.91"], ["52.300", "1.11"]], ";")
-    with suppress(ConfigurationError):
-        check_promise(read_table(path, ["income"])["income"].max() == 52_300, "it is read as 52.3")
+    with pytest.raises(ConfigurationError, match=r"'45\.000' .* is ambiguous; .* --decimal"):
+        read_table(path, ["income"])
+    assert read_table(path, ["income"], decimal=",")["income"].tolist() == [45_000, 52_300]
 
 
 def test_row_of_means_is_refused(tmp_path):

@@ -18,8 +18,6 @@ MISSING_NUMBERS = ("", "na", "n/a", "#n/a", "nan", "null", "none")
 _INTEGER_AS_FLOAT = re.compile(r"(-?[0-9]+)\.0")
 _SEPARATORS = ",. '\u2019\u00a0\u202f"
 _TRAILING_ZERO = re.compile(r"[.,][0-9]{2}0\b")
-# No month, minute or recent year is such a pair of digits.
-_CENTS = re.compile(r"\.[6-9][0-9]$")
 _DIGIT_CLASSES = str.maketrans("23456789", "11111111")
 # A few mistyped cells must not decide the meaning of many ambiguous ones.
 _MIN_DECISIVE_SHARE = 0.02
@@ -66,30 +64,12 @@ def _has_decimal_commas(cells: Sequence[str]) -> bool:
     return _Kind.COMMA in kinds and not kinds & {_Kind.POINT, _Kind.INVALID}
 
 
-def _has_decimal_points(cells: Sequence[str]) -> bool:
-    """Return whether the cells are numbers with a point, and no dates, times or versions."""
-    kinds = {_classify_number(cell.translate(_DIGIT_CLASSES)) for cell in cells}
-    # A workbook's number is displayed with a point in every locale.
-    texts = [cell for cell in cells if not isinstance(cell, NumberCell)]
-    if kinds & {_Kind.COMMA, _Kind.INVALID} or not any(map(_CENTS.search, texts)):
-        return False
-    # Unlike amounts, industry codes such as 47.91 and months such as 03.75 have a fixed width.
-    return len({text.strip().lstrip("-").index(".") for text in texts if "." in text}) > 1
-
-
-def _may_have_thousands(cells: Sequence[str]) -> bool:
-    """Return whether the cells have only integers such as 850 beside numbers such as 5.609."""
-    kinds = {_classify_number(cell.translate(_DIGIT_CLASSES)) for cell in cells if cell != "0"}
-    return {_Kind.AMBIGUOUS, _Kind.INTEGER} <= kinds and _Kind.POINT not in kinds
-
-
 def may_be_localized(columns: Sequence[Sequence[str]], delimiter: str | None) -> bool:
-    """Return whether a sample of all columns, also unrequested ones, leaves the point in doubt."""
-    if any(map(_has_decimal_commas, columns)):
-        return True
-    return delimiter != "," and (
-        not any(map(_has_decimal_points, columns)) or any(map(_may_have_thousands, columns))
-    )
+    """Return whether a sample of all columns leaves the point in doubt.
+
+    An unrequested column cannot confirm the point, because 47.91 may be a code in any locale.
+    """
+    return delimiter != "," or any(map(_has_decimal_commas, columns))
 
 
 def _convert_numbers(text: str, is_selected: NDArray[np.bool_], decimal: str) -> NDArray[Any]:

@@ -75,7 +75,7 @@ class RecordProfile:
         index, cell = next((index, cell) for index, cell in enumerate(row) if cell.strip())
         if index >= len(self.columns) or not self.columns[index]:
             return count_filled_cells(row) == 1
-        if cell.strip().lower() in MISSING_NUMBERS:
+        if any(cell.strip().lower() in MISSING_NUMBERS for cell in row if cell.strip()):
             return False
         has_digit, has_letter, has_space = text_class = classify_text(cell)
         is_new_class = text_class not in self.text_classes[index]
@@ -149,6 +149,7 @@ def iterate_records(sheet: Sheet) -> Iterator[tuple[int, Row]]:
         if 2 * count_filled_cells(row) <= profile.filled_count and profile.is_note(row):
             raise ConfigurationError(
                 f"row {number} ({next(filter(str.strip, row))!r:.80}) looks like a summary or a "
-                "note, since most of its cells are empty; delete or complete it"
+                "note, since most of its cells are empty; delete it or, if it is a record, write "
+                "NA for a missing number"
             )
         yield number, row if len(row) == width else [*row, *[""] * width][:width]

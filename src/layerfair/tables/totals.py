@@ -14,6 +14,7 @@ from layerfair.tables.records import classify_text
 from layerfair.tables.sheets import Row
 
 _SUMMARY_LABEL = re.compile(r"\s*((grand |sub)?totals?|sum):?\s*", re.IGNORECASE)
+_LETTER = re.compile(r"[^\W\d_]")
 # A spreadsheet adds unrounded values, and exports rounded ones.
 _RELATIVE_TOLERANCE = 1e-4
 _MEAN_TOLERANCE = 1e-3  # In standard deviations.
@@ -40,6 +41,14 @@ def _is_rare(counts: NDArray[np.int64], row_count: int) -> Mask:
     return counts - 1 <= _MAX_RARE_SHARE * row_count
 
 
+def _mark_medians(column: NDArray[np.float64], tolerance: float) -> Mask:
+    """Mark the values that equal the median, unless it is a common value such as a fixed fee."""
+    if np.isnan(column).all():
+        return np.zeros(len(column), bool)
+    is_median: Mask = np.abs(column - np.nanmedian(column)) < tolerance
+    return is_median & (is_median.sum() <= max(2, _MAX_RARE_SHARE * len(column)))
+
+
 def _classify_first_cell(cell: str) -> int:
     has_digit, has_letter, has_space = classify_text(cell)
     if has_letter and (has_space or (not has_digit and (cell.istitle() or cell.isupper()))):
@@ -54,6 +63,9 @@ class RowLayout:
         self.labels: dict[int, str] = {}
         """By row index: a first filled cell such as "Total"."""
         self.empty_blocks: list[Mask] = []
+        self.text_row_count = 0
+        """The number of rows that have a letter."""
+        self.last_has_text = False
         self._first_cell_kinds = bytearray()
 
     def add_rows(self, rows: Sequence[Row], is_empty: Mask) -> None:
@@ -62,6 +74,8 @@ class RowLayout:
             if _SUMMARY_LABEL.fullmatch(label := next(filter(None, row), "")):
                 self.labels[len(self._first_cell_kinds)] = label
             self._first_cell_kinds.append(_classify_first_cell(row[0]))
+            self.last_has_text = _LETTER.search("".join(row)) is not None
+            self.text_row_count += self.last_has_text
 
     def classify_first_cells(self) -> tuple[Mask, Mask]:
         """Mark the rows that start with a code, as most rows do, and those that have a label.
@@ -95,7 +109,7 @@ def find_summary_row(columns: Collection[NDArray[np.float64]], layout: RowLayout
     is_outer = is_footer | (indexes == 0)
     tested_counts, match_counts, dominant_counts = np.zeros((3, 3, row_count), np.int16)
     is_improbable = np.zeros((3, row_count), bool)
-    is_summary, is_largest, is_mean, is_count = np.zeros((4, row_count), bool)
+    is_summary, is_largest, is_central, is_count = np.zeros((4, row_count), bool)
     has_number = np.full(row_count, not columns)
     for column in columns:
         magnitudes = np.abs(values := np.nan_to_num(column))
@@ -127,7 +141,8 @@ def find_summary_row(columns: Collection[NDArray[np.float64]], layout: RowLayout
         has_number |= (is_present := ~np.isnan(column))
         spread = values[is_present].std() if is_present.any() else 0
         means = sums / max(1, is_present.sum() - 1)
-        is_mean |= is_fractional & is_long & (np.abs(values - means) < _MEAN_TOLERANCE * spread)
+        is_central |= is_fractional & is_long & (np.abs(values - means) < _MEAN_TOLERANCE * spread)
+        is_central |= is_long & _mark_medians(column, _MEAN_TOLERANCE * spread)
         is_count |= values == row_count - 1
         is_largest |= is_dominant & (term_counts >= 2)
     is_improbable |= (dominant_counts >= 2) & (is_outer | has_empty_cell)
@@ -138,10 +153,15 @@ def find_summary_row(columns: Collection[NDArray[np.float64]], layout: RowLayout
     is_common = is_empty.mean(axis=0) < _MAX_COMMON_EMPTY_SHARE
     is_sparse = 2 * is_empty[:, is_common].sum(axis=1) > is_common.sum()
     is_sparse |= 3 * gap_counts >= column_count
-    is_summary |= is_footer & ((is_marked & is_mean) | (is_labeled & is_sparse & has_number))
+    is_summary |= is_footer & ((is_marked & is_central) | (is_labeled & is_sparse & has_number))
     is_total = np.isin(indexes, list(layout.labels))
     is_summary |= is_footer & is_total & (is_largest | (gap_counts > 0))
-    is_unusual = not columns or is_largest[-1] or is_mean[-1] or is_count[-1]
-    if row_count > _MIN_ROW_COUNT_ABOVE_FOOTER and is_empty[-1, 0] and is_unusual:
-        is_summary[-1] |= gap_counts[-1] >= max(2, column_count / 3)
+    is_unusual = not columns or is_largest[-1] or is_central[-1] or is_count[-1]
+    if row_count > _MIN_ROW_COUNT_ABOVE_FOOTER and is_empty[-1, 0] and gap_counts[-1] >= 2:
+        is_wide_gap = 3 * gap_counts[-1] >= column_count
+        # Any statistic can equal a record's number, but it comes without the record's text.
+        lacks_text = not layout.last_has_text and (
+            is_wide_gap or 2 * layout.text_row_count > row_count
+        )
+        is_summary[-1] |= (is_unusual and is_wide_gap) or (lacks_text and has_number[-1])
     return int(np.argmax(is_summary)) if is_summary.any() else None
