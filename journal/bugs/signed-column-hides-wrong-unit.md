@@ -8,6 +8,6 @@
   The allowance for a member's two largest values is their true bound, √2 norms.
 - **Result:** All three cases are refused. Genuine Pareto columns of index 1.1 are still refused in only 2% of 200.
 - **Cost:** Genuine Pareto columns with random signs are refused in 7-10% again, instead of 1-3%.
-- **Remaining:** If the mean is about three times its standard error at each member, 2-3% of wrong units pass. Their moments equal those of one extreme value.
-  `test_wrong_unit_in_a_column_with_a_small_mean_is_always_refused` is expected to fail.
-- **Test:** `test_dissimilar_members_excuse_no_error_in_a_signed_column_and_no_total`.
+- **Replaced:** If the mean was about three times its standard error at each member, 2-3% of wrong units still passed, since their moments equal those of one extreme value.
+  The limit is now [10 for every column](heavy-tailed-column-refused.md).
+- **Tests:** `test_dissimilar_members_excuse_no_error_in_a_signed_column_and_no_total`, `test_wrong_unit_in_a_column_with_a_small_mean_is_always_refused`.

@@ -2,7 +2,6 @@
 
 import itertools
 import statistics
-from contextlib import suppress
 
 import numpy as np
 import pandas as pd
@@ -17,14 +16,14 @@ from layerfair.tables import Preprocessing, read_table
 from layerfair.tables.summary import summarize_table
 
 
-def pool_tables(tables, **fields):
+def pool_tables(tables, extreme_columns=(), **fields):
     pool = StatisticsPool(request := StatisticsRequest(min_member_count=3, **fields))
     for index, columns in enumerate(tables):
         frame = pd.DataFrame(columns)
         table = read_table(frame, request.numeric_columns, request.categorical_columns)
         (contribution := summarize_table(table, request)).check_against(request)
         pool.add_contribution(f"member-{index}", contribution)
-    return pool.compute_result()
+    return pool.compute_result(extreme_columns)
 
 
 @pytest.mark.parametrize(("offset", "scale"), [(0, 1), (1e12, 1e-2), (-1e90, 1e85), (5, 0)])
@@ -252,21 +251,34 @@ def test_variance_of_too_few_members_is_refused_with_their_ids(changes, member_i
         pool_tables(tables, numeric_columns=["x"])
 
 
-def count_refusals(member_count, change=list):
+def count_refusals(member_count, change=list, extreme_columns=()):
     """Pool 200 columns of amounts with a Pareto tail. `change` applies to one member's values."""
     generator, refusal_count = np.random.default_rng(0), 0
     for _ in range(200):
         first, *others = 10 * (1 + generator.pareto(1.1, (member_count, 300)))
         try:
-            pool_tables([{"x": x} for x in (change(first), *others)], numeric_columns=["x"])
+            tables = [{"x": x} for x in (change(first), *others)]
+            assert pool_tables(tables, extreme_columns, numeric_columns=["x"]).numeric
         except RequestError:
             refusal_count += 1
     return refusal_count
 
 
-@pytest.mark.parametrize("member_count", [5, 12])
-def test_heavy_tail_is_rarely_refused(member_count):
-    assert count_refusals(member_count) <= 8
+@pytest.mark.parametrize("member_count", [3, 5, 12])
+def test_confirmed_heavy_tail_is_never_refused(member_count):
+    assert not count_refusals(member_count, extreme_columns=["X"])
+
+
+@pytest.mark.parametrize("sigma", [1.5, 2])
+def test_skewed_amounts_are_published_but_excuse_no_error(sigma):
+    generator = np.random.default_rng(0)
+    for _ in range(20):
+        amounts = generator.lognormal(3, sigma, (12, 500))
+        tables = [{"x": x} for x in amounts]
+        assert pool_tables(tables, numeric_columns=["x"]).numeric
+        tables[0] = {"x": [*amounts[0], 30 * amounts.std() * amounts.size**0.5]}
+        with pytest.raises(RequestError, match=r"'member-0' multiply .* --allow-extreme x$"):
+            pool_tables(tables, ["y"], numeric_columns=["x"])
 
 
 @pytest.mark.parametrize(
@@ -294,23 +306,17 @@ def test_dissimilar_members_excuse_no_error_in_a_signed_column_and_no_total(
             pool_tables([{"x": x} for x in (change(first), *others)], numeric_columns=["x"])
 
 
-@mark_known_issue("signed values whose sum is just above their norm look like one extreme value")
 def test_wrong_unit_in_a_column_with_a_small_mean_is_always_refused():
     tables = [{"x": scale * np.resize([1.2, -0.8], 400)} for scale in (0.7, 1, 1.3, 1.6)]
     tables.append({"x": 100 * np.resize([1.06, -0.94], 400)})
-    with suppress(RequestError):
-        result = pool_tables(tables, numeric_columns=["x"])
-        check_promise(not result.numeric, "a member's cents were pooled with the others' dollars")
-
-
-@mark_known_issue("the moments cannot tell the most extreme draws of a heavy tail from an error")
-def test_heavy_tail_is_never_refused():
-    check_promise(not count_refusals(3), "a column of genuine amounts was refused")
+    with pytest.raises(RequestError, match="'member-4' multiply"):
+        pool_tables(tables, numeric_columns=["x"])
 
 
 def test_column_that_varies_at_too_few_members_is_withheld():
     tables = [{"x": [0] * 20, "y": 1}] * 4 + [{"x": [0, 73_500], "y": 1}]
     assert pool_tables(tables, numeric_columns=["x", "y"]).withheld_columns == ["x"]
+    assert pool_tables(tables, ["x"], numeric_columns=["x", "y"]).withheld_columns == ["x"]
 
 
 @mark_known_issue("exact counts can count the rows of fewer than the minimum of members")

@@ -126,13 +126,25 @@ def test_replacement_revocation_and_differencing(tmp_path):
         contribute(kits[3], "second", 3, replace=True)
         assert admin.publish_result("second") == admin.fetch_result("first")
 
+        admin.create_request("extreme", ["net amount"], min_member_count=3)
+        for index, kit in enumerate(kits[:4]):
+            table = create_table(index).rename(columns={"amount": "net amount"})
+            table.loc[0, "net amount"] = 1e7 if index == 3 else 5
+            with StatisticsClient(kit) as client:
+                client.contribute_table("extreme", table)
+        with pytest.raises(ApiError, match="--allow-extreme 'net amount'"):
+            admin.publish_result("extreme", allow_extreme=["amount"])
+        options = ("--allow-extreme", "amount", "--allow-extreme", "net amount")
+        run_command(cluster.admin_kit, "statistics", "publish", "extreme", *options)
+        assert admin.fetch_result("extreme").numeric["net amount"].variance > 1e9
+
         with pytest.raises(ApiError, match="published, which is final"):
             admin.cancel_request("first")
         contribute(kits[0], "third", 0)
         admin.cancel_request("third")
         with pytest.raises(ApiError, match="'third' are cancelled"):
             contribute(kits[0], "third", 0)
-        assert [item.member_count for item in admin.list_requests()] == [4, 4, 0]
+        assert [item.member_count for item in admin.list_requests()] == [4, 4, 0, 4]
 
 
 def test_contributions_survive_a_restore_and_a_move(tmp_path):

@@ -161,11 +161,17 @@ def contribute_table(
 
 @app.command("publish")
 def publish_result(
-    name: Name, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
+    name: Name,
+    allow_extreme: Annotated[
+        list[str] | None,
+        typer.Option(metavar="COLUMN", help="Its members have confirmed its extreme values."),
+    ] = None,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Pool the contributions into a final result. If it is interrupted, run it again."""
     with _open_client(kit, timeout, is_member_allowed=False) as client:
-        _print_result(client.publish_result(name))
+        _print_result(client.publish_result(name, allow_extreme=allow_extreme or ()))
 
 
 @app.command("cancel")

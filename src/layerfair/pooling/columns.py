@@ -5,8 +5,9 @@ for computing sample variances" (1979).
 """
 
 import math
+import shlex
 from array import array
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,20 +22,14 @@ from layerfair.protocol.statistics import (
     NumericSummary,
     StatisticsRequest,
     StatisticsResult,
+    normalize_column_name,
 )
 
 MAX_POOLED_CATEGORY_COUNT = 1_000_000
 # Fewer than the minimum of members may not multiply a standard deviation by more than this. The
-# other members need enough values to estimate theirs.
+# other members need enough values to estimate theirs. No limit tells an error from a heavy tail:
+# see journal/bugs/heavy-tailed-column-refused.md.
 _MAX_DEVIATION_RATIO, _MIN_OTHER_VALUE_COUNT = 10.0, 10
-# The limit for a heavy tail, which a Pareto tail of index 1.1 exceeds in about 1% of columns.
-_MAX_HEAVY_TAIL_RATIO = 100.0
-# Its signs: a variance of this many squared means, and members' variances that differ this much.
-_MIN_RELATIVE_VARIANCE, _MIN_VARIANCE_RATIO = 3.0, 2.0
-# The norm of a member's values, as a multiple of a total among them that exceeds the limit of 10.
-_MAX_TOTAL_NORM_RATIO = 1.05
-# Half of the other members need a sum of this many norms, which values around 0 rarely reach.
-_MIN_TYPICAL_SUM_RATIO = 3.0
 # Of a value that was stored as float32, and of a difference that should be 0.
 _RELATIVE_ROUNDING_ERROR, _ABSOLUTE_ROUNDING_ERROR = 2.0**-23, 1e-12
 
@@ -54,40 +49,6 @@ def _pool_moments(moments: NDArray[np.float64]) -> tuple[int, float, float]:
     mean_offset = math.fsum(counts * offsets) / count
     deviation_sum = math.fsum(deviation_sums + counts * (offsets - mean_offset) ** 2)
     return count, origin + mean_offset, deviation_sum / count
-
-
-def _may_have_error(
-    minority: NDArray[np.float64], others: NDArray[np.float64], other_mean: float
-) -> bool:
-    """Return whether the sums of `minority` show a wrong unit or a total, or cannot show either."""
-    counts, means, _, deviation_sums = np.vstack([minority, others]).T
-    sums = math.copysign(1, other_mean) * counts * means
-    norms = np.sqrt(deviation_sums + counts * means**2)
-    # Values of one sign have a sum of at least their norm. Values that cancel hide a wrong unit.
-    margins = (sums - _MIN_TYPICAL_SUM_RATIO * norms)[len(minority) :]
-    if (sums < (1 - _RELATIVE_ROUNDING_ERROR) * norms).any() or np.mean(margins > 0) < 0.5:
-        return True
-    # A wrong unit raises a member's sum by far more than its two largest values.
-    max_sums = _MAX_DEVIATION_RATIO * counts * abs(other_mean) + np.sqrt(2 * deviation_sums)
-    # A row of totals is half of the sum, and nearly all of the norm.
-    has_total = (sums <= 2 * norms) & (2 * norms <= _MAX_TOTAL_NORM_RATIO * sums) & (sums > 0)
-    return bool(((sums > max_sums) | has_total)[: len(minority)].any())
-
-
-def _compute_max_ratio(minority: NDArray[np.float64], others: NDArray[np.float64]) -> float:
-    """Return the factor by which `minority` may multiply the standard deviation of `others`.
-
-    It is higher if `others` show a heavy tail, of which a single value often sets the variance.
-    """
-    _, mean, variance = _pool_moments(others)
-    variances = [total / count for count, _, _, total in others if total > 0]
-    if not variances or _may_have_error(minority, others, mean):
-        return _MAX_DEVIATION_RATIO
-    # Neither sign suffices: a mean near 0 gives the first, and dissimilar members the second.
-    relative_variance = variance / max(mean**2, _ABSOLUTE_ROUNDING_ERROR**2)
-    variance_ratio = max(variances) / min(variances)
-    is_heavy = relative_variance > _MIN_RELATIVE_VARIANCE and variance_ratio > _MIN_VARIANCE_RATIO
-    return _MAX_HEAVY_TAIL_RATIO if is_heavy else _MAX_DEVIATION_RATIO
 
 
 class _NumericColumn:
@@ -112,11 +73,11 @@ class _NumericColumn:
                 self._bin_member_masks[index] |= 1 << self.member_count
         self.member_count += 1
 
-    def is_publishable(self, name: str, min_member_count: int) -> bool:
+    def is_publishable(self, name: str, min_member_count: int, is_extreme_allowed: bool) -> bool:
         """Return False if too few members have values, or values that vary.
 
-        Raise if the variance comes from too few members. It would disclose their extreme values,
-        and distort every member's features.
+        Raise if the variance comes from too few members, unless `is_extreme_allowed`. It would
+        disclose their extreme values, and distort every member's features.
         """
         if self.member_count < min_member_count:
             return False
@@ -129,9 +90,8 @@ class _NumericColumn:
         order = np.lexsort((self._member_ids, -mean_squares))
 
         def is_dominant(member_count: int) -> bool:
-            minority, others = np.split(moments[order], [member_count])
-            count, _, other_variance = _pool_moments(others)
-            is_exceeded = variance > _compute_max_ratio(minority, others) ** 2 * other_variance
+            count, _, other_variance = _pool_moments(moments[order[member_count:]])
+            is_exceeded = variance > _MAX_DEVIATION_RATIO**2 * other_variance
             return is_exceeded and count >= _MIN_OTHER_VALUE_COUNT
 
         max_count = min(min_member_count - 1, (self.member_count - 1) // 2)
@@ -139,13 +99,16 @@ class _NumericColumn:
             return True
         if is_rounding_error(*_pool_moments(moments[order[max_count:]])[1:]):
             return False
+        if is_extreme_allowed:
+            return True
         member_ids = ", ".join(repr(self._member_ids[index]) for index in order[:dominant_count])
         raise RequestError(
             "conflict",
             f"in column {name!r}, the values of {member_ids:.400} multiply the other members' "
             f"standard deviation by over {_MAX_DEVIATION_RATIO:g}. Each must correct its unit or "
-            "limit its extreme values, and contribute again with --replace; or request statistics "
-            "without that column",
+            "limit its extreme values, and contribute again with --replace. If they confirm the "
+            "values, and accept that the variance discloses the largest, publish with "
+            f"--allow-extreme {shlex.quote(name)}",
         )
 
     def compute_statistics(self, row_count: int, min_member_count: int) -> NumericStatistics:
@@ -224,12 +187,14 @@ class StatisticsPool:
                 f"column {max(sizes, key=sizes.__getitem__)!r}; request statistics without it",
             )
 
-    def compute_result(self) -> StatisticsResult:
+    def compute_result(self, extreme_columns: Collection[str] = ()) -> StatisticsResult:
+        """In `extreme_columns`, the variance may come from fewer than the minimum of members."""
         min_count = self._request.min_member_count
+        extreme_names = set(map(normalize_column_name, extreme_columns))
         numeric = {
             name: column.compute_statistics(self._row_count, min_count)
             for name, column in self._numeric.items()
-            if column.is_publishable(name, min_count)
+            if column.is_publishable(name, min_count, normalize_column_name(name) in extreme_names)
         }
         categorical = {
             name: column.compute_statistics(self._row_count, min_count)

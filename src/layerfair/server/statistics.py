@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import replace
 
@@ -108,7 +108,10 @@ async def store_contribution(
 
 
 async def _pool_contributions(
-    node: Node, stored: StoredRequest, contributions: Mapping[str, StoredContribution]
+    node: Node,
+    stored: StoredRequest,
+    contributions: Mapping[str, StoredContribution],
+    extreme_columns: Collection[str],
 ) -> tuple[StatisticsResult, Fingerprints]:
     pool, terms = StatisticsPool(stored.request), defaultdict(list)
     reader = await open_reader(node.network, [c.file.object_id for c in contributions.values()])
@@ -135,7 +138,7 @@ async def _pool_contributions(
         batch = member_ids[start : start + _READ_BATCH_SIZE]
         contents = await gather_or_cancel(map(read_contribution, batch))
         await asyncio.to_thread(add_contributions, contents)
-    result = await asyncio.to_thread(pool.compute_result)
+    result = await asyncio.to_thread(pool.compute_result, extreme_columns)
     withheld_columns = set(map(normalize_column_name, result.withheld_columns))
     return result, Fingerprints(
         sorted(contribution.fingerprint for contribution in contributions.values()),
@@ -176,7 +179,9 @@ async def _change_state(
     return bool(await node.metadata.commit(Transaction(get_revisions(snapshot, stored.key), puts)))
 
 
-async def publish_result(node: Node, name: str, origin: Origin) -> None:
+async def publish_result(
+    node: Node, name: str, origin: Origin, extreme_columns: Collection[str]
+) -> None:
     """Close the request and publish its result, unless it has one. A refusal opens it again."""
     while True:
         snapshot = await node.metadata.read(REQUEST_RANGE, build_contribution_range(name))
@@ -195,7 +200,9 @@ async def publish_result(node: Node, name: str, origin: Origin) -> None:
             if stored.state == "open":
                 await _change_state(node, snapshot, stored, "closed")
                 continue
-            result, fingerprints = await _pool_contributions(node, stored, contributions)
+            result, fingerprints = await _pool_contributions(
+                node, stored, contributions, extreme_columns
+            )
             await _check_differences(node, snapshot, stored, fingerprints)
         except RequestError:
             if stored.state == "open" or await _change_state(node, snapshot, stored, "open"):

@@ -4,6 +4,7 @@ import json
 from collections.abc import Mapping, Sequence
 from os import PathLike
 from typing import Any, Self
+from urllib.parse import urlencode
 
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
@@ -69,9 +70,14 @@ class StatisticsClient:
         """As the operator, delete the contributions to an unpublished request."""
         self._session.apply("DELETE", _get_path(name, "/v1/admin"))
 
-    def publish_result(self, name: str) -> StatisticsResult:
-        """As the operator, pool the contributions. The result is final."""
+    def publish_result(self, name: str, *, allow_extreme: Sequence[str] = ()) -> StatisticsResult:
+        """As the operator, pool the contributions. The result is final.
+
+        `allow_extreme` names the columns whose extreme values their members have confirmed.
+        """
         path = f"{_get_path(name, '/v1/admin')}/publish"
+        if allow_extreme:
+            path += "?" + urlencode({"allow_extreme": allow_extreme}, doseq=True)
 
         def attempt_publication(call: Call) -> None:
             timeout = _PUBLICATION_STALL_SECONDS

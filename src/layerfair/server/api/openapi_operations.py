@@ -638,7 +638,14 @@ _STATISTICS_OPERATIONS = (
     Operation(
         "POST /v1/admin/statistics/{statistics_name}/publish", "publishStatistics",
         "administrator", "Pool the contributions, unless the result is published",
-        _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID],
+        _NO_CONTENT, ["not_found", "conflict"],
+        [
+            _REQUEST_ID,
+            Parameter(
+                "query", "allow_extreme", {"type": "array", "items": STRING},
+                "The columns whose extreme values are confirmed.",
+            ),
+        ],
     ),
 )  # fmt: skip
 

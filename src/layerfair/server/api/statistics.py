@@ -105,5 +105,6 @@ async def cancel_request(request: web.Request) -> web.Response:
 
 @routes.post("/v1/admin/statistics/{statistics_name}/publish")
 async def publish_request(request: web.Request) -> web.Response:
-    await publish_result(request.app[NODE], _get_name(request), parse_origin(request))
+    columns = request.query.getall("allow_extreme", ())
+    await publish_result(request.app[NODE], _get_name(request), parse_origin(request), columns)
     return web.Response(status=204)
