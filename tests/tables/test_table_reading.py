@@ -1,5 +1,8 @@
 """Tables as spreadsheets, databases and people save them."""
 
+from decimal import Decimal
+from fractions import Fraction
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -170,6 +173,28 @@ def test_three_decimals_are_read_if_the_table_shows_its_mark(tmp_path, rows, exp
             read_table(path, ["rate"])
     else:
         assert read_table(path, ["rate"])["rate"].tolist() == expected
+
+
+@pytest.mark.parametrize("is_file", [False, True])
+def test_one_column_never_has_both_meanings_of_the_point(tmp_path, is_file):
+    def read_incomes(incomes, **columns):
+        table = pd.DataFrame({"income": incomes, **columns})
+        table.to_csv(path := tmp_path / "table.csv", index=False)
+        return read_table(path if is_file else table, ["income"])["income"].tolist()
+
+    incomes = ["45.000", "850"] * 600
+    with pytest.raises(ConfigurationError, match="is ambiguous"):
+        read_incomes([*incomes, "1.234.567"])
+    with pytest.raises(ConfigurationError, match="is ambiguous"):
+        read_incomes(incomes, fee="12,50")
+    assert read_incomes(incomes + ["1.234.567"] * 20) == [45_000, 850] * 600 + [1_234_567] * 20
+
+
+@pytest.mark.parametrize("number_type", [Decimal, Fraction, np.float32])
+def test_number_objects_need_no_decimal_mark(number_type):
+    rates = pd.Series([number_type("3.125"), None, number_type("4.375")], dtype=object)
+    table = read_table(pd.DataFrame({"rate": rates, "fee": "12,50"}), ["rate", "fee"])
+    np.testing.assert_array_equal(table, [[3.125, 12.5], [np.nan, 12.5], [4.375, 12.5]])
 
 
 def test_file_that_is_marked_as_utf8_is_refused_with_another_encoding(tmp_path):

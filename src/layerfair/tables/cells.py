@@ -150,10 +150,11 @@ class NumberColumn:
 def choose_decimal_mark(columns: Sequence[NumberColumn], is_localized: bool) -> str:
     """Return the mark of the ambiguous cells, which the table's other cells must show.
 
-    It is the point for a table without commas in its numbers, unless `is_localized`.
+    It is the point for a table without numbers such as 1,234 and 1.234.567, unless `is_localized`.
     """
     counts = sum((column.counts for column in columns), Counter[int]())
-    if not counts[_Kind.AMBIGUOUS] or not (is_localized or any(c.has_commas for c in columns)):
+    is_localized |= bool(counts[_Kind.COMMA]) or any(column.has_commas for column in columns)
+    if not counts[_Kind.AMBIGUOUS] or not is_localized:
         return "."
     problem = "is ambiguous; name the decimal mark with --decimal or decimal="
     # A writer that omits trailing zeros explains a single decisive cell, such as 2.59 for 2.590.

@@ -2,7 +2,9 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from decimal import Decimal
 from itertools import islice
+from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -77,8 +79,8 @@ def read_frame_columns(frame: pd.DataFrame, request: ColumnRequest) -> Columns:
         return [
             ""
             if is_missing
-            else create_number_cell("", cell)
-            if has_numbers and isinstance(cell, int | float)
+            else create_number_cell("", float(cell))
+            if has_numbers and isinstance(cell, Real | Decimal)
             else str(cell)
             for cell, is_missing in zip(series, series.isna(), strict=True)
         ]
@@ -89,9 +91,16 @@ def read_frame_columns(frame: pd.DataFrame, request: ColumnRequest) -> Columns:
             column.add_values(series.to_numpy(np.float64, na_value=np.nan))
         else:
             column.add_cells(frame.index.tolist(), list_cells(column.name, has_numbers=True))
+    is_localized = any(column.counts for column in columns) and may_be_localized(
+        [
+            [cell for cell in series if isinstance(cell, str)]
+            for _, series in frame.head(_BLOCK_ROW_COUNT).items()
+        ],
+        delimiter=",",
+    )
     return Columns(
         frame.index,
-        _finish_numbers(columns, frame.index, request.decimal, is_localized=False),
+        _finish_numbers(columns, frame.index, request.decimal, is_localized),
         {name: parse_categories(list_cells(name)) for name in request.categorical},
         {name: list_cells(name) for name in request.verbatim},
     )

@@ -46,7 +46,7 @@ def _mark_medians(column: NDArray[np.float64], tolerance: float) -> Mask:
     if np.isnan(column).all():
         return np.zeros(len(column), bool)
     is_median: Mask = np.abs(column - np.nanmedian(column)) < tolerance
-    return is_median & (is_median.sum() <= max(2, _MAX_RARE_SHARE * len(column)))
+    return is_median & bool(is_median.sum() <= max(2, _MAX_RARE_SHARE * len(column)))
 
 
 def _classify_first_cell(cell: str) -> int:
