@@ -26,6 +26,10 @@ The 503 names the command, so an operator who has recopied a directory will run 
 before it sends the signature. Once the record covers a majority, no other process is signed for under those names. That also keeps a wiped
 founder from voting again under its member ID. A missing record counts as unknown, and needs `--never-started`.
 
+Before the record, a signed request makes each founder store its nonce in its data directory, and the record holds that one. The server deletes
+the file once it has metadata, and before it votes or answers. So a server that presents a recorded nonce has never served, and
+[a restart is not mistaken for a lost disk](bugs/interrupted-activation-refuses-restarted-servers.md). The file permits nothing by itself: each signature still names the process.
+
 A majority suffices, since a move may reuse the addresses of running servers. The command waits 3 s for the others, which saves their rejoin.
 
 ## Wrong guesses
@@ -36,5 +40,5 @@ A majority suffices, since a move may reuse the addresses of running servers. Th
 ## Limits
 
 - A copy of `authority/` from before the activation can activate again while no server with data answers. It sees exactly what the first command saw.
-- If the command dies between its record and its requests, and the empty servers then restart, it refuses them. It cannot tell them from servers
-  that ran and lost their disks. The way out is a new directory, which loses nothing.
+- A disk image from between a server's preparation and its founding can be activated again, if no command has seen the cluster run since. It is the same
+  as a restart at that point. An image of a founder from before its first quorum has always been such a case.

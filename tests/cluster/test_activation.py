@@ -1,6 +1,7 @@
 """Only `layerfair cluster activate` creates a cluster, and only once."""
 
 import json
+import shutil
 import time
 from contextlib import closing, suppress
 from dataclasses import replace
@@ -12,10 +13,12 @@ from support.moves import list_server_options
 from support.raw_api import RawApi, connect_members
 from support.released import COMMIT_BY_RELEASE, extract_release
 
-from layerfair.cluster.activation import ActivationRecord, choose_founders
+from layerfair.cluster import activation
+from layerfair.cluster.activation import ActivationRecord, Activator, choose_founders
 from layerfair.cluster.local import LocalCluster, stop_servers
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.cluster.provisioning import Deployment
+from layerfair.deployment_identity import IDENTITY_FILE_NAME
 from layerfair.protocol.activation import ACTIVATION_PATH, ActivationState
 from layerfair.supervisor.activation import has_metadata
 from layerfair.tensors.model_file import write_model
@@ -89,6 +92,60 @@ def test_activation_needs_a_majority_and_a_late_server_joins(tmp_path):
         assert member.fetch_model().version == 1
 
 
+def interrupt_after_record(cluster, monkeypatch):
+    """Start the servers, and end an activation between its record and its requests."""
+    write_record = activation.write_activation_record
+
+    def write_and_interrupt(*arguments):
+        write_record(*arguments)
+        raise InterruptedError
+
+    for index in range(len(cluster.servers)):
+        start_server(cluster, index)
+    with monkeypatch.context() as context:
+        context.setattr(activation, "write_activation_record", write_and_interrupt)
+        with pytest.raises(InterruptedError):
+            activation.activate_cluster(Deployment(cluster.directory), 60)
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_interrupted_activation_continues_after_restarts(tmp_path, monkeypatch, server_count):
+    with closing(start_cluster(tmp_path, server_count=server_count)) as cluster:
+        interrupt_after_record(cluster, monkeypatch)
+        for index, server in enumerate(cluster.servers):
+            server.kill()
+            assert start_server(cluster, index).stage == "empty"
+        run_activation(tmp_path)
+        cluster.wait_until_ready()
+        assert connect_members(cluster)[0].complete_round().version == 1
+
+
+def test_unconfirmed_activation_is_not_repeated_after_a_loss(tmp_path, monkeypatch):
+    """The cluster has served, although no command saw that and recorded `has_run`."""
+    with closing(start_cluster(tmp_path)) as cluster:
+        interrupt_after_record(cluster, monkeypatch)
+        assert Activator(Deployment(tmp_path)).advance() is not None
+        wait_until((server := cluster.servers[0]).is_ready)
+        server.kill()
+        shutil.rmtree(server.config.metadata_directory)
+        (server.data_directory / IDENTITY_FILE_NAME).unlink()  # Other files survive.
+        assert start_server(cluster, 0).stage == "empty"
+        assert "was activated before" in run_activation(tmp_path, expected_code=1)
+
+
+def test_activation_that_another_command_overtakes_succeeds(tmp_path, monkeypatch):
+    lock_directory = activation.lock_directory
+
+    def activate_and_lock(directory):
+        run_activation(tmp_path)
+        return lock_directory(directory)
+
+    with closing(start_cluster(tmp_path)) as cluster:
+        start_server(cluster, 0)
+        monkeypatch.setattr(activation, "lock_directory", activate_and_lock)
+        activation.activate_cluster(Deployment(tmp_path), 60)
+
+
 def test_signature_activates_only_the_process_that_it_names(tmp_path):
     with closing(start_cluster(tmp_path)) as cluster:
         old_state = start_server(cluster, 0)
@@ -99,6 +156,7 @@ def test_signature_activates_only_the_process_that_it_names(tmp_path):
             sign_message(authority, old_state.encode_message()),
             sign_message(authority, replace(state, deployment_id="other").encode_message()),
             sign_message(create_authority(tmp_path / "other"), state.encode_message()),
+            sign_message(authority, state.encode_message("preparation")),
             json.dumps(vars(state)),
             "",
         ]

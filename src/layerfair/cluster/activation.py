@@ -1,12 +1,13 @@
 """Create a deployment's cluster from its running, empty servers, at most once.
 
 An activation is valid for one server process, so no copy of a server directory can replay it. It is
-recorded beside the key that signs it, before it is sent. See journal/activation.md.
+recorded beside the key that signs it, before it is sent. Before that, each server stores its nonce,
+so that a restart is not mistaken for a lost disk. See journal/activation.md.
 """
 
 import ssl
 import time
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import replace
@@ -27,7 +28,7 @@ from layerfair.cluster.provisioning import Deployment
 from layerfair.config import ServerAddress
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError, UnavailableError
-from layerfair.protocol.activation import ACTIVATION_PATH, ActivationState
+from layerfair.protocol.activation import ACTIVATION_PATH, PREPARATION_PATH, ActivationState
 from layerfair.tls.signatures import sign_message
 
 _REQUEST_TIMEOUT_SECONDS = 5.0
@@ -51,7 +52,7 @@ def choose_founders(
     """Return the empty servers to activate now, or None if only a second cluster could form.
 
     No server in `states` is active. Once a majority may have been activated, they may have
-    acknowledged writes, and no other process may found the cluster under one of their names.
+    acknowledged writes, and no other disk may found the cluster under one of their names.
     """
     majority_count = get_majority_count(server_count)
     founding_names = {state.server_name for state in states if state.stage == "founding"}
@@ -59,8 +60,9 @@ def choose_founders(
     may_have_run = len(founding_names.union(record.nonces)) >= majority_count
 
     def is_eligible(state: ActivationState) -> bool:
-        is_other_process = record.nonces.get(state.server_name, state.nonce) != state.nonce
-        return not (record.has_run or (may_have_run and is_other_process))
+        nonce = state.founder_nonce
+        is_other_disk = record.nonces.get(state.server_name, nonce) != nonce
+        return not (record.has_run or (may_have_run and is_other_disk))
 
     founders = list(filter(is_eligible, empty_states))
     if len(founding_names) + len(founders) >= majority_count:
@@ -107,13 +109,14 @@ class Activator:
 
         Nothing is sent until `awaited_names` listen, which by default are all servers.
         """
+        record = read_activation_record(self._record_path)  # The states must not be older.
         states, problems = self._send_requests(dict.fromkeys(self._addresses))
         if any(state.stage == "active" for state in states):
             record_running_cluster(self._record_path)
             return None
         absent_names = [name for name in problems if isinstance(problems[name], ConnectionError)]
         if not any(awaited_names is None or name in awaited_names for name in absent_names):
-            problems |= self._send_requests(self._sign_activations(states))[1]
+            problems |= self._activate_founders(record, states)
         descriptions = [
             f"{name} at {self._addresses[name].url}: {problems[name]}" for name in problems
         ]
@@ -121,49 +124,71 @@ class Activator:
             "the servers are forming the cluster. If this lasts, their logs say why"
         )
 
-    def _sign_activations(self, states: Collection[ActivationState]) -> dict[str, str | None]:
-        directory, path = self._deployment.directory, self._record_path
-        authority = self._deployment.load_trusted_authority(self._config)
+    def _choose_founders(
+        self, record: ActivationRecord, states: Collection[ActivationState]
+    ) -> list[ActivationState]:
+        if (founders := choose_founders(record, states, len(self._addresses))) is None:
+            names = ", ".join(state.server_name for state in states if state.stage == "empty")
+            raise ConfigurationError(
+                f"the deployment of {self._deployment.directory} was activated before, and its "
+                f"data is missing on {names}. A second cluster would use version numbers again, "
+                "and accept revoked credentials. Start the servers with their data directories, or "
+                "restore a backup. If it has never served a member, write a new directory with "
+                "`layerfair init`, `backup restore`, or `move abandon` and `move prepare`"
+            )
+        return founders
+
+    def _activate_founders(
+        self, record: ActivationRecord | None, states: Collection[ActivationState]
+    ) -> dict[str, BaseException]:
+        """Prepare, record and activate the eligible servers. Return the errors by name."""
+        authority, path = self._deployment.load_trusted_authority(self._config), self._record_path
+
+        def sign_states(signed: Iterable[ActivationState], action: str) -> dict[str, str | None]:
+            return {
+                s.server_name: sign_message(authority, s.encode_message(action)) for s in signed
+            }
+
+        if not (record or self._is_unused):
+            raise ConfigurationError(
+                f"{path} is missing, as in directories from before 0.5, so the servers may "
+                "have run. If they have, start them with their data directories, or restore a "
+                "backup. If they never have, add --never-started"
+            )
         with lock_directory(self._deployment.authority_directory):
-            if not (path.exists() or self._is_unused):
-                raise ConfigurationError(
-                    f"{path} is missing, as in directories from before 0.5, so the servers may "
-                    "have run. If they have, start them with their data directories, or restore a "
-                    "backup. If they never have, add --never-started"
-                )
-            record = read_activation_record(path) or ActivationRecord()
-            if (founders := choose_founders(record, states, len(self._addresses))) is None:
-                names = ", ".join(state.server_name for state in states if state.stage == "empty")
-                raise ConfigurationError(
-                    f"the deployment of {directory} was activated before, and its data is missing "
-                    f"on {names}. A second cluster would use version numbers again, and accept "
-                    "revoked credentials. Start the servers with their data directories, or "
-                    "restore a backup. If it has never served a member, write a new directory with "
-                    "`layerfair init`, `backup restore`, or `move abandon` and `move prepare`"
-                )
-            nonces = record.nonces | {state.server_name: state.nonce for state in founders}
+            if read_activation_record(path) != record:
+                return {}  # Another command has advanced, so `states` may be outdated.
+            record = record or ActivationRecord()
+            founders = self._choose_founders(record, states)
+            if founders and not (self._seals_running or record.nonces):
+                _check_superseded_servers_stopped(self._deployment, record.superseded_urls)
+            signatures = sign_states((s for s in founders if s.stored_nonce == ""), "preparation")
+            prepared, problems = self._send_requests(signatures, PREPARATION_PATH)
+            states = [*prepared, *(s for s in states if s.server_name not in signatures)]
+            founders = self._choose_founders(record, states)
+            nonces = record.nonces | {state.server_name: state.founder_nonce for state in founders}
             if nonces != record.nonces:
-                if not (self._seals_running or record.nonces):
-                    _check_superseded_servers_stopped(self._deployment, record.superseded_urls)
                 write_activation_record(path, replace(record, nonces=nonces))
-        return {s.server_name: sign_message(authority, s.encode_message()) for s in founders}
+        return problems | self._send_requests(sign_states(founders, "activation"))[1]
 
     def _send_requests(
-        self, signatures: Mapping[str, str | None]
+        self, signatures: Mapping[str, str | None], path: str = ACTIVATION_PATH
     ) -> tuple[list[ActivationState], dict[str, BaseException]]:
-        """Activate each named server, or only read its state. Also return the errors by name."""
+        """Send each named server its signature, or only read its state. Also return the errors."""
         with ThreadPoolExecutor(len(self._addresses)) as executor:
             futures = {
-                name: executor.submit(self._send_request, self._addresses[name], signature)
+                name: executor.submit(self._send_request, self._addresses[name], path, signature)
                 for name, signature in signatures.items()
             }
         problems = {name: error for name, f in futures.items() if (error := f.exception())}
         return [f.result() for name, f in futures.items() if name not in problems], problems
 
-    def _send_request(self, address: ServerAddress, signature: str | None) -> ActivationState:
+    def _send_request(
+        self, address: ServerAddress, path: str, signature: str | None
+    ) -> ActivationState:
         connection = create_http_connection(address.url, self._context, _REQUEST_TIMEOUT_SECONDS)
         with closing(connection):
-            connection.request("POST" if signature else "GET", ACTIVATION_PATH, signature)
+            connection.request("POST" if signature else "GET", path, signature)
             response = connection.getresponse()
             body = response.read()
         if response.status != 200:

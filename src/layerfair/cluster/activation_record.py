@@ -14,7 +14,7 @@ from layerfair.cluster.locks import lock_directory
 class ActivationRecord:
     format_version: Literal[1] = 1
     nonces: dict[str, str] = field(default_factory=dict)
-    """By server name, the process that may have received an activation."""
+    """By server name, the prepared disk whose server may have received an activation."""
     has_run: bool = False
     superseded_urls: tuple[str, ...] = ()
     """The servers that this restore will seal, unless the operator has agreed to that already."""

@@ -14,6 +14,8 @@ class MetadataCondition(ctypes.Structure):
         ("discard_count", ctypes.c_int64),  # Damaged databases that requests may have used.
         ("activation_nonce", ctypes.c_uint64),  # 0 unless this empty server can be activated.
         ("is_activation_requested", ctypes.c_bool),  # The authority has signed that nonce.
+        ("is_preparation_requested", ctypes.c_bool),  # The authority asks to store that nonce.
+        ("stored_nonce", ctypes.c_uint64),  # Of this or an earlier process; 0 if there is none.
     )
     problem = ""
     """Why the local member does not run, may not be used, or would not survive a restart."""

@@ -8,9 +8,10 @@ import logging
 import secrets
 import sqlite3
 from contextlib import suppress
+from pathlib import Path
 
 from layerfair._support.concurrency import get_first_result
-from layerfair._support.files import create_directory, sync_path
+from layerfair._support.files import create_directory, delete_file, replace_file, sync_path
 from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
 from layerfair.deployment_identity import mark_data_directory
@@ -23,6 +24,7 @@ from layerfair.supervisor.stores import get_sqlite_path
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 
 _POLL_SECONDS = 0.02
+_NONCE_BYTES = 8
 
 logger = logging.getLogger(__name__)
 
@@ -63,7 +65,8 @@ def describe_empty_server(config: ServerConfig) -> str:
 def read_activation_state(config: ServerConfig, condition: MetadataCondition) -> ActivationState:
     identity = read_deployment_id(config), config.address.name
     if nonce := condition.activation_nonce:
-        return ActivationState(*identity, "empty", f"{nonce:016x}")
+        stored_nonce = f"{condition.stored_nonce:016x}" if condition.stored_nonce else ""
+        return ActivationState(*identity, "empty", f"{nonce:016x}", stored_nonce)
     if len(config.servers) == 1:
         return ActivationState(*identity, "active" if has_metadata(config) else "joining")
     if (record := read_record(config)) is None:
@@ -80,20 +83,35 @@ async def _wait_for_active_peer(peers: Peers) -> None:
         await asyncio.sleep(2 * RETRY_DELAY_SECONDS)
 
 
+def _get_nonce_path(config: ServerConfig) -> Path:
+    """The file proves that this disk has not held metadata since the server was prepared."""
+    return config.data_directory / "activation-nonce"
+
+
+def _read_stored_nonce(config: ServerConfig) -> int:
+    path = _get_nonce_path(config)
+    return int.from_bytes(path.read_bytes()[:_NONCE_BYTES], "big") if path.exists() else 0
+
+
 async def _create_metadata_on_request(config: ServerConfig, condition: MetadataCondition) -> None:
+    """Nothing is written in a thread, which could write after a rejoin has begun."""
     wait_log = WaitLog("start", condition)
-    while not condition.is_activation_requested:
-        wait_log.report(describe_empty_server(config))
-        await asyncio.sleep(_POLL_SECONDS)
     while True:
         try:
-            create_metadata(config)  # Not in a thread, which could write after a rejoin has begun.
+            if condition.is_activation_requested:
+                create_metadata(config)
+                logger.info("activated as a founding member of a new cluster")
+                return
+            if condition.is_preparation_requested and not condition.stored_nonce:
+                nonce = condition.activation_nonce
+                replace_file(_get_nonce_path(config), nonce.to_bytes(_NONCE_BYTES, "big"))
+                condition.stored_nonce = nonce
         except (OSError, sqlite3.OperationalError) as error:
             wait_log.report(f"cannot create the metadata: {error}; the disk may be full")
             await asyncio.sleep(RETRY_DELAY_SECONDS)
         else:
-            logger.info("activated as a founding member of a new cluster")
-            return
+            wait_log.report(describe_empty_server(config))
+            await asyncio.sleep(_POLL_SECONDS)
 
 
 async def wait_for_cluster(
@@ -101,8 +119,11 @@ async def wait_for_cluster(
 ) -> None:
     """Return once this server has metadata, or knows of a cluster that it must join."""
     if has_metadata(config) or (peers and config.address.generation):
+        delete_file(_get_nonce_path(config))
         return
+    condition.stored_nonce = _read_stored_nonce(config)
     condition.activation_nonce = secrets.randbits(64) | 1
     waits = [_create_metadata_on_request(config, condition)]
     await get_first_result([*waits, _wait_for_active_peer(peers)] if peers else waits)
+    delete_file(_get_nonce_path(config))  # Before this server votes or answers.
     condition.activation_nonce, condition.problem = 0, ""

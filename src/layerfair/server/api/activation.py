@@ -3,15 +3,21 @@
 They are not part of the public API. An empty server has no credentials, so it takes a signature.
 """
 
+import asyncio
+import time
+
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError, UnavailableError
-from layerfair.protocol.activation import ACTIVATION_PATH, ActivationState
+from layerfair.protocol.activation import ACTIVATION_PATH, PREPARATION_PATH, ActivationState
 from layerfair.server.node import NODE
 from layerfair.supervisor.activation import describe_empty_server, read_activation_state
 from layerfair.tls.signatures import is_signed_by_authority
+
+_PREPARATION_TIMEOUT_SECONDS = 3.0
+_POLL_SECONDS = 0.01
 
 routes = web.RouteTableDef()
 
@@ -36,13 +42,31 @@ async def get_activation_state(request: web.Request) -> web.Response:
     return web.json_response(body=encode_json(_read_state(request)))
 
 
+async def _read_signed_state(request: web.Request, action: str) -> ActivationState:
+    """The body is the authority's signature of the state. Only an empty server checks it."""
+    signature = (await request.read()).decode(errors="replace")
+    ca_path, state = request.app[NODE].config.ca_path, _read_state(request)
+    message = state.encode_message(action)
+    if state.stage == "empty" and not is_signed_by_authority(ca_path, message, signature):
+        raise RequestError("forbidden", "the authority has not signed this process's nonce")
+    return state
+
+
+@routes.post(PREPARATION_PATH, name="public-activation-preparation")
+async def prepare_server(request: web.Request) -> web.Response:
+    """Make an empty server store its nonce, and return the state once it has."""
+    if (await _read_signed_state(request, "preparation")).stage == "empty":
+        request.app[NODE].table.metadata_condition.is_preparation_requested = True
+    deadline = time.monotonic() + _PREPARATION_TIMEOUT_SECONDS
+    while (state := _read_state(request)).stored_nonce == "":
+        if time.monotonic() >= deadline:
+            raise UnavailableError("cannot write to the data directory; the disk may be full")
+        await asyncio.sleep(_POLL_SECONDS)
+    return web.json_response(body=encode_json(state))
+
+
 @routes.post(ACTIVATION_PATH, name="public-activation")
 async def activate_server(request: web.Request) -> web.Response:
-    """The body is the authority's signature of the state. Only an empty server acts on it."""
-    signature = (await request.read()).decode(errors="replace")
-    node, state = request.app[NODE], _read_state(request)
-    if state.stage == "empty":
-        if not is_signed_by_authority(node.config.ca_path, state.encode_message(), signature):
-            raise RequestError("forbidden", "the authority has not signed this process's nonce")
-        node.table.metadata_condition.is_activation_requested = True
+    if (state := await _read_signed_state(request, "activation")).stage == "empty":
+        request.app[NODE].table.metadata_condition.is_activation_requested = True
     return web.json_response(body=encode_json(state))
