@@ -9,6 +9,7 @@ from support.known_issues import check_promise, mark_known_issue
 
 from layerfair import Evaluation
 from layerfair.aggregation.fairness_score import summarize_evaluation
+from layerfair.aggregation.paired_comparison import MemberScore
 from layerfair.aggregation.releases import PairedEvaluation, ReleaseState, decide_candidate
 
 METRICS = ["auc", "average_precision", "recall_at_0.01", "balanced_accuracy", "accuracy"]
@@ -50,7 +51,7 @@ class Alliance:
             )
         return PairedEvaluation(*summaries)
 
-    def decide_candidate(self, metric, candidate, release):
+    def decide_candidate(self, metric, candidate, release, members=None):
         """25-67% attend each round, and a candidate is open for at least three."""
         attendance = self.generator.uniform(0.25, 0.67)
         is_present = (self.generator.random((3, len(self.member_ids))) < attendance).any(axis=0)
@@ -62,7 +63,7 @@ class Alliance:
         }
         # Delays for single members are exhausted, so only a lasting refusal counts.
         return decide_candidate(
-            ReleaseState(harm_delay_count=3),
+            ReleaseState(harm_delay_count=3, metric=members and metric, members=members or {}),
             evaluations,
             self.member_ids,
             age=9,
@@ -217,3 +218,35 @@ def test_clear_falls_count_in_a_metric_that_most_members_omit(
         active_count=40,
     )
     assert (decision.outcome, len(decision.harmed_member_ids)) == (expected_outcome, harmed_count)
+
+
+def count_wins_against_well_served_group(metric, small_score, other_score):
+    """A fifth of the members have eight fraud rows, and the release gives them 90 instead of 75."""
+    win_count = 0
+    for seed in range(20):
+        alliance = (RankedAlliance if metric == "auc" else Alliance)(seed, 60, 0.2, 0)
+        alliance.fraud_counts[alliance.is_small] = 8
+        release = np.where(alliance.is_small, 0.9, 0.75)
+        members = {
+            key: MemberScore(score, score)
+            for key, score in zip(alliance.member_ids, release.tolist(), strict=True)
+        }
+        candidate = np.where(alliance.is_small, small_score, other_score)
+        win_count += alliance.decide_candidate(metric, candidate, release, members) == "won"
+    return win_count
+
+
+@pytest.mark.parametrize("metric", ["auc", "balanced_accuracy", "accuracy"])
+def test_common_fall_of_small_members_is_refused_although_none_is_clear_alone(metric):
+    assert count_wins_against_well_served_group(metric, 0.65, 0.85) <= 1
+
+
+@pytest.mark.parametrize("metric", METRICS)
+def test_noise_of_small_members_does_not_count_as_a_common_fall(metric):
+    assert count_wins_against_well_served_group(metric, 0.9, 0.85) == 20
+
+
+@mark_known_issue("the recalls of eight fraud rows are too noisy to show a common fall")
+def test_common_fall_of_the_recall_of_small_members_is_refused():
+    win_count = count_wins_against_well_served_group("recall_at_0.01", 0.65, 0.85)
+    check_promise(win_count <= 1, win_count)

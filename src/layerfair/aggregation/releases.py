@@ -9,6 +9,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
+from layerfair.aggregation.fall_counts import has_many_falls
 from layerfair.aggregation.initial_version import is_worse_than_initial
 from layerfair.aggregation.member_harm import (
     count_clear_changes,
@@ -379,11 +380,8 @@ def _check_harm(
     """
     deciding = compared[-1]
     counted = [drop_noisy_members(pairs, outlier_limit) for pairs in compared]
-    falling_ids = {
-        member_id
-        for pairs in counted
-        for member_id in list_falling_members(pairs, excuse_levelling(pairs, outlier_limit))
-    }
+    levelled = [(pairs, excuse_levelling(pairs, outlier_limit)) for pairs in counted]
+    falling_ids = {member_id for group in levelled for member_id in list_falling_members(*group)}
     harmed_ids = set(list_failing_members(measured)).union(*map(list_harmed_members, counted))
     other_gain = max(0.0, count_clear_changes(counted[-1]))
     groups = list_uncompared_groups(measured, deciding, outlier_limit, primary_metric)
@@ -405,7 +403,9 @@ def _check_harm(
             reason = f"is worse for the members that report no {_name_metric(deciding)}"
             return _Result(False, f"its {_name_metric(pairs)} {reason}"), state
         harmed_ids.update(pairs.member_ids)
-    if len(falling_ids) > outlier_limit:
+    if len(falling_ids) > outlier_limit or any(
+        has_many_falls(*group, outlier_limit) for group in levelled
+    ):
         return _Result(False, "it is clearly worse for too many members"), state
     if harmed_ids and _CLIPPED_LOSS_NOTE not in win.reason:
         win = win._replace(reason=win.reason + _CLIPPED_LOSS_NOTE)
