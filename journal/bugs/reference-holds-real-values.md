@@ -10,7 +10,7 @@
   of two. A list of rows is refused. Frequent codes of four digits, which had been rounded (5411 to 5376), stay exact.
 - **Tried:** A quarter of that distance shrank the standard deviation of a normal column by 6%.
 - **Cost:** A hinge loss also gives rows no gradient. Dropping those moved a column's mean by 1.3 standard deviations, so a sample that would drop most rows
-  is refused until some rows have had a gradient only at times. From then on no row is taken for held out. About ten customers with equally many rows and whole values of
+  is refused. An exception for such losses [was removed](held-out-rows-reach-reference.md). About ten customers with equally many rows and whole values of
   four digits cannot be told from codes.
 - **Tests:** `test_reference_holds_no_held_out_value_and_no_value_of_one_customer`, `test_repeated_row_counts_once_and_the_sample_is_bounded`,
   `test_frequent_codes_of_four_digits_stay_exact`, `test_list_of_rows_is_not_taken_for_inputs`.

@@ -5,8 +5,10 @@
   a candidate that preceded the change. Without `preprocess`, `update_scorer` calibrated the old release on the caller's rows, and stored the old file with it.
 - **Cause:** The loop compared its files only with the latest ones, and `update_scorer` the release's only with the previous scorer's.
 - **Fix:** The loop skips a comparison unless both models have its files, and the operator releases the first version with the new ones. `update_scorer` requires `preprocess` while the release's files are not the latest.
+  A loop sends a new reference after a change of any attachment. It kept that of the old preprocessing until the next release, or for 144 versions.
 - **Failed or rejected:** Letting the candidate win without a comparison, as after a change of shapes, would release an untested model for any changed file.
   A loop that prepares its rows for each model would need another `evaluate` in every adapter.
+  Recording which keys a program reads from the result of `fetch_attachments` would miss a file that it gets in another way, and then compare on the wrong rows.
 - **Remains:** A restarted loop evaluates the last version before the change on the new rows, because it must train on that version.
   Withholding that score would leave the round without any if all members restart, so it could not commit. References of absent members keep the old preprocessing,
   and a loop that passes an added licence in `attachments` skips comparisons (`test_added_licence_does_not_stop_comparisons`, an expected failure).

@@ -109,6 +109,7 @@ def test_private_loop_sends_no_reference_and_withdraws_an_earlier_one(tmp_path, 
 
 def test_reference_is_sent_once_per_release_and_seldom(tmp_path):
     client = mock.Mock(**{"transport.state_directory": tmp_path})
+    client.transport.request_json.return_value = {"attachments": (revisions := [])}
     sent_versions, evaluation = [], Evaluation(0.5, 0.5, 10)
     local_model = mock.Mock(**{"take_training_rows.return_value": {"0": FEATURES.numpy()}})
     for version, release_number in {1: 1, 5: 2, 9: 3, 20: 3, 153: 3, 170: 8, 171: 9}.items():
@@ -121,6 +122,12 @@ def test_reference_is_sent_once_per_release_and_seldom(tmp_path):
     client.get_status.return_value["replacement_version"] = 172
     ReferenceSender(client, local_model, lambda: True).send_if_due(Evaluation(0.5, None, 10), 172)
     assert client.upload_reference.call_args.args[0].output_kind == "values"
+
+    revisions.append({"name": "preprocessing.json", "first_version": 174})
+    for version in (173, 174, 175):
+        client.upload_reference.side_effect = lambda _, v=version: sent_versions.append(v)
+        ReferenceSender(client, local_model, lambda: True).send_if_due(evaluation, version)
+    assert sent_versions[5:] == [174]
 
 
 def test_reference_follows_the_first_training_without_a_release_or_held_out_rows(tmp_path):
@@ -276,15 +283,46 @@ def test_optional_input_and_a_returned_loss_are_sampled():
     assert {name: len(rows) for name, rows in sampler.get_rows().items()} == {"0": 600, "1": 600}
 
 
-def test_rows_beyond_a_margin_are_sampled_once_they_cannot_be_held_out():
+def test_only_rows_that_have_had_a_gradient_are_sampled_and_only_if_they_are_most():
     sampler = InputSampler(model := nn.Linear(8, 1))
     with sampler.sample_calls():
         model(FEATURES)[:100].sum().backward()
     with pytest.raises(InvalidModelError, match="no gradient has reached most of its rows"):
         sampler.take_rows()
     with sampler.sample_calls():
-        model(FEATURES)[20:120].sum().backward()
-    assert len(sampler.take_rows()["0"]) == 600
+        model(FEATURES)[20:400].sum().backward()
+    assert set(sampler.take_rows()["0"][:, 0]) == set(FEATURES[:400, 0].numpy())
+    with sampler.sample_calls():  # As with a hinge loss, once most rows are beyond the margin.
+        model(FEATURES)[:10].sum().backward()
+    assert len(sampler.take_rows()["0"]) == 400
+
+
+@pytest.mark.parametrize("is_training_mode", [False, True])
+def test_rows_of_a_calibration_or_a_saliency_map_are_not_sampled(is_training_mode):
+    model = nn.Linear(8, 2).train(is_training_mode)
+    calibrator = torch.optim.Adam([temperature := torch.ones(1, requires_grad=True)])
+
+    def run_calls():
+        torch.autograd.grad(model(rows := HELD_OUT[0].clone().requires_grad_()).sum(), rows)
+        train(model)
+        for _ in range(3):
+            nn.functional.cross_entropy(model(HELD_OUT[0]) / temperature, LABELS).backward()
+            calibrator.step()
+
+    assert set(sample_rows(model, run_calls)["0"][:, 0]) == set(FEATURES[:, 0].numpy())
+
+
+def test_rows_are_sampled_if_another_optimizer_steps_first():
+    model = nn.Linear(8, 2).eval()
+    optimizers = [torch.optim.SGD(m.parameters(), lr=0) for m in (nn.Linear(1, 1), model)]
+
+    def run_calls():
+        for batch in FEATURES.split(100):
+            model(batch).sum().backward()
+            for optimizer in optimizers:
+                optimizer.step()
+
+    assert len(sample_rows(model, run_calls)["0"]) == 600
 
 
 @pytest.mark.parametrize(

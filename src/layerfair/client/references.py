@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 
 from layerfair.client.api import Client
+from layerfair.client.attachments import list_attachments
 from layerfair.client.comparison import log_failure
 from layerfair.client.errors import ApiError
 from layerfair.client.local_model import LocalModel
@@ -57,8 +58,9 @@ class ReferenceSender:
                     release_number = release["number"]
                 is_same_release = release_number == sent.get("release")
                 interval = _REFRESH_VERSION_COUNT if is_same_release else _MIN_VERSION_COUNT
-                is_replaced = sent["version"] < (status.get("replacement_version") or 0) <= version
-                if not is_replaced and version < sent["version"] + interval:
+                changes = [status.get("replacement_version") or 0, *self._list_attached_versions()]
+                is_outdated = any(sent["version"] < change <= version for change in changes)
+                if not is_outdated and version < sent["version"] + interval:
                     self._next_check_version = version + _MIN_VERSION_COUNT
                     return
             if (reference := self._build_reference(evaluation)) is None:
@@ -68,6 +70,14 @@ class ReferenceSender:
             with self._state_file.edit() as state:
                 state.update(release=release_number, version=version)
             self._next_check_version = version + _MIN_VERSION_COUNT
+
+    def _list_attached_versions(self) -> list[int]:
+        """Return the versions from which the rows may have another preprocessing."""
+        with _suppress_missing_route():
+            return [
+                revision["first_version"] for revision in list_attachments(self.client.transport)
+            ]
+        return []
 
     def withdraw_if_disallowed(self) -> None:
         """Delete any stored reference. Another program or a restore may have put one there."""

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import nn
+from torch.optim import Optimizer
 
 from layerfair.errors import InvalidModelError
 from layerfair.tensors.reference_file import (
@@ -21,6 +22,7 @@ from layerfair.tensors.reference_file import (
 from layerfair.torch.call_hooks import watch_calls
 from layerfair.torch.model_calls import Tensors, list_parameter_names, name_inputs
 from layerfair.torch.program import decode_program
+from layerfair.torch.recorder import has_any_parameter
 from layerfair.torch.state_dict import convert_to_array, unwrap_module
 from layerfair.torch.step_hooks import watch_optimizers
 
@@ -28,9 +30,6 @@ from layerfair.torch.step_hooks import watch_optimizers
 _MAX_CALL_COUNT = 256
 _MAX_INSPECTED_ROW_COUNT = 32 * MAX_SOURCE_ROW_COUNT
 _MAX_ROW_BYTES = 1 << 16
-# A held-out row never has a gradient. If this many rows have one only at times, the loss is flat in
-# places, as a hinge loss is.
-_MIN_INTERMITTENT_ROW_COUNT = 8
 
 
 def _list_outputs(result: Any) -> list[torch.Tensor]:
@@ -50,7 +49,8 @@ class _Batch:
     inputs: Tensors
     row_count: int
     stride: int
-    is_training_mode: bool
+    needs_step: bool
+    """Whether its gradient may serve another purpose than the module's training."""
     has_gradient: torch.Tensor | None = None
     """By row. None unless a gradient has reached an output with one entry per row."""
 
@@ -58,16 +58,17 @@ class _Batch:
 class InputSampler:
     """Keeps the distinct rows with the lowest hashes, as `build_reference` does.
 
-    A row counts only if a gradient reaches its output, because any other may be held out. In
-    evaluation mode an optimizer's step must follow too, unlike after a saliency map.
+    A row counts only if a gradient reaches its output, because any other may be held out. A step
+    of the module's parameters must follow too if the call may be for a saliency map or
+    a calibration.
     """
 
     def __init__(self, module: nn.Module) -> None:
         self._module = module
         self._rows: dict[int, Inputs] = {}
         self._layout: dict[str, tuple[Any, ...]] = {}
-        self._keys_with_gradient, self._keys_without_gradient = set[int](), set[int]()
-        self._has_flat_loss = False
+        self._keys_with_gradient = set[int]()
+        self._has_optimizer = False
         self._pending_batches: list[_Batch] = []
         self._remaining_call_count = self._remaining_row_count = 0
         self._problem: str | None = None
@@ -97,7 +98,8 @@ class InputSampler:
             return
         self._remaining_call_count, self._pending_batches = _MAX_CALL_COUNT, []
         self._remaining_row_count = _MAX_INSPECTED_ROW_COUNT
-        with watch_calls(self._module, self._observe_call), watch_optimizers(self._add_batches):
+        observe_step = partial(self._observe_step, set(map(id, self._module.parameters())))
+        with watch_calls(self._module, self._observe_call), watch_optimizers(observe_step):
             yield
         self._add_batches()
 
@@ -126,7 +128,8 @@ class InputSampler:
             stride = len(first) // self._remaining_row_count + 1
             # The forward pass may modify its inputs.
             copies = {name: tensor.detach()[::stride].clone() for name, tensor in inputs.items()}
-            batch = _Batch(copies, len(first), stride, self._module.training)
+            needs_step = not self._module.training or any(t.requires_grad for t in inputs.values())
+            batch = _Batch(copies, len(first), stride, needs_step)
             argument_count = sum(value is not None for value in (*args, *kwargs.values()))
             return partial(self._watch_gradients, batch, argument_count)
         return None
@@ -161,11 +164,19 @@ class InputSampler:
                 "example_inputs to save_initial_model"
             )
 
-    def _add_batches(self, optimizer: object = None) -> None:
-        """Add the batches whose backward pass has ended. `optimizer` is the one that steps."""
+    def _observe_step(self, parameter_ids: set[int], optimizer: Optimizer) -> None:
+        if has_any_parameter(optimizer, parameter_ids):
+            self._has_optimizer = True
+            self._add_batches(has_step=True)
+        elif self._has_optimizer:  # Otherwise this one may train a copy in another precision.
+            for batch in self._pending_batches:
+                batch.needs_step = True
+
+    def _add_batches(self, has_step: bool = False) -> None:
+        """Add the batches whose backward pass has ended."""
         batches, self._pending_batches = self._pending_batches, []
         for batch in batches:
-            if batch.is_training_mode or optimizer is not None:
+            if has_step or not batch.needs_step:
                 with self._record_failure():
                     self._add_rows(batch)
 
@@ -181,17 +192,15 @@ class InputSampler:
         }
         mask = None if batch.has_gradient is None else batch.has_gradient.tolist()
         for key in indexes.keys() & self._rows.keys():
-            has_gradient = mask is None or mask[indexes[key]]
-            (self._keys_with_gradient if has_gradient else self._keys_without_gradient).add(key)
+            if mask is None or mask[indexes[key]]:
+                self._keys_with_gradient.add(key)
         self._layout = layout
         self._remaining_call_count -= 1
         self._remaining_row_count -= len(next(iter(arrays.values())))
 
     def _select_keys(self) -> list[int]:
         """Return the keys of the training rows, or none if those would be a biased sample."""
-        intermittent_keys = self._keys_with_gradient & self._keys_without_gradient
-        self._has_flat_loss |= len(intermittent_keys) >= _MIN_INTERMITTENT_ROW_COUNT
-        keys = [key for key in self._rows if self._has_flat_loss or key in self._keys_with_gradient]
+        keys = [key for key in self._rows if key in self._keys_with_gradient]
         return keys if 2 * len(keys) >= len(self._rows) else []
 
     def get_rows(self) -> Inputs:
@@ -214,6 +223,5 @@ class InputSampler:
         rows = self.get_rows()
         if len(self._select_keys()) >= MIN_SOURCE_ROW_COUNT:
             self._keys_with_gradient.intersection_update(self._rows)
-            self._keys_without_gradient.intersection_update(self._rows)
             self._rows, self._layout = {}, {}
         return rows
