@@ -34,4 +34,6 @@ The mean of all members falls by 0.6 ± 0.2 in `wabash-adamw`, and by at most 0.
 - **A wrong guess:** that the limit on dishonest members, k, would be the right count. An honest group of 5% can never exceed it.
 - **A wrong guess:** that the cost comes from the shorter steps, as more overdue members are unrepresented. With the step size's rule unchanged,
   `wabash-adamw` still lost 2.3 ± 1.3.
-- Not tried: confirming a claim by the similarity of the member's updates to the group's stored ones.
+- **Confirming a claim by the member's updates fails.** In `drift-150-adamw`, two members of the group left and the others stayed (seeds 14001-14004). The cosine of a live update with a stored one of those two
+  was 0.04 ± 0.41 (standard deviation) within the group and -0.04 ± 0.13 outside it. In each 20 rounds up to the 80th, it separated the two kinds with an AUC of only 0.59-0.62.
+- Not built: counting only references that predate the absence. The benchmark's imitators claim the quantiles from their first round. Imitators can also train on rows drawn from those quantiles, which no check of inputs would expose.

@@ -13,7 +13,8 @@
   late, where it accumulates in the step size.
   The first pass now also measures the punctual updates' mean, which is what the alignment uses. That costs one more sum in a round with late updates.
   In four runs of ten rounds with 90% late updates, the largest errors fell from 2.5%, 0.5%, 3.0% and 2.7% to 0.15%, 0.04%, 0.04% and 0.15%.
-- **Still open:** The mean's length and the momentum's norm come from the sketch. The case of correlated updates was not measured again.
+- **Still open:** The mean's length and the momentum's norm come from the sketch. In 22 runs of eight or twelve rounds with correlated updates, the largest error is 0.66%.
+  That run is an expected failure, `test_sketched_step_has_the_length_of_the_exact_step_with_correlated_updates`.
 - **Cost:** No additional pass. The messages between servers have two more fields, so the policy version is now 6.
 - **Test:** `test_sketched_step_has_the_length_of_the_exact_step` in `tests/aggregation/test_gram_precision.py`, which
   requires an error under 0.5%. `test_sketched_step_has_the_length_of_the_exact_step_with_late_updates` requires the same.

@@ -10,3 +10,4 @@
   every kernel, sketch and pass.
 - **Cost:** None.
 - **Test:** `test_negligible_layer_of_an_update_is_zero` in `tests/aggregation/test_gram_precision.py` requires the same step and report as for exact zeros.
+  `test_step_does_not_conflict_with_a_tiny_update` is an expected failure.

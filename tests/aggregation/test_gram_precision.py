@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from support.aggregation import compute_cosines
+from support.known_issues import check_promise, mark_known_issue
 from support.member_rounds import run_round
 
 from layerfair import Encodings, Evaluation, FairAggregator, MemberUpdate
@@ -96,3 +97,32 @@ def test_sketched_step_has_the_length_of_the_exact_step_with_late_updates():
     ratios = measure_steps_with_late_updates("int8") / measure_steps_with_late_updates("float32")
     error = np.abs(ratios - 1).max()
     assert error < 0.005, f"the lengths differ by {error:.1%}"
+
+
+@mark_known_issue("the mean update's length and the momentum's norm come from the sketch")
+@pytest.mark.slow
+def test_sketched_step_has_the_length_of_the_exact_step_with_correlated_updates():
+    size, lengths = 131_072, {}
+    for encoding in ("int8", "float32"):
+        generator, encodings = np.random.default_rng(3), Encodings("float32", encoding)
+        aggregator = FairAggregator({"w": np.zeros(size)}, encodings=encodings)
+        trend, lengths[encoding] = generator.standard_normal(size, np.float32), []
+        for _ in range(8):
+            mean = 0.3 * (trend + generator.standard_normal(size, np.float32))
+            deltas = 1e-3 * (mean + generator.standard_normal((64, size), np.float32))
+            lengths[encoding].append(np.linalg.norm(run_round(aggregator, deltas)))
+    error = np.abs(np.divide(lengths["int8"], lengths["float32"]) - 1).max()
+    assert error < 0.02
+    check_promise(error < 0.005, f"the lengths differ by {error:.2%}")
+
+
+@mark_known_issue("squares of values under 1e-18 underflow in the float32 Gram kernels")
+def test_step_does_not_conflict_with_a_tiny_update():
+    def compute_lowest_cosine(scale):
+        deltas = np.zeros((3, 64))
+        deltas[:, :2] = [[-scale, scale], [1, 0], [1, 0.2]]
+        step = aggregate_deltas({"w": deltas}).weights["w"]
+        return compute_cosines(deltas / np.abs(deltas).max(axis=1, keepdims=True), step).min()
+
+    assert compute_lowest_cosine(1e-10) >= -1e-6
+    check_promise((cosine := compute_lowest_cosine(1e-19)) >= -1e-6, f"the cosine is {cosine:.2f}")

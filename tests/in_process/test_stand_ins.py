@@ -173,3 +173,31 @@ def test_absent_member_with_similar_inputs_and_other_labels_gets_a_stand_in():
     members.run_rounds(MEMBER_IDS, 20)
     assert "a" in members.aggregator.stand_ins.references
     check_promise(members.run_rounds(MEMBER_IDS[1:], 15).stand_in, "it has no stand-in")
+
+
+@mark_known_issue("a stand-in holds an absent member to its old labels")
+def test_absent_member_follows_a_change_of_every_members_labels():
+    losses = []
+    for forward in (None, run_forward):
+        members = LinearMembers(forward=forward).start_absence()
+        members.targets = dict.fromkeys(MEMBER_IDS, -1.0)
+        weights = members.run_rounds(PRESENT_IDS, 40).weights
+        losses.append(members.evaluate_weights(weights, ["rural"])["rural"].loss)
+    assert losses[0] < 0.1
+    check_promise(losses[1] < 2 * losses[0], losses)
+
+
+@mark_known_issue("one similar member does not end a stand-in, which then opposes its updates")
+def test_stand_in_does_not_delay_what_a_rarely_attending_member_teaches():
+    losses = []
+    for forward in (None, run_forward):
+        members = LinearMembers(forward=forward)
+        members.features["d"] = members.features["rural"]
+        members.start_absence()
+        members.targets |= {"d": 2.0, "rural": 2.0}
+        for _ in range(3):
+            members.run_rounds(PRESENT_IDS[:-1], 3)
+            weights = members.run_rounds(PRESENT_IDS, 1).weights
+        losses.append(members.evaluate_weights(weights, ["rural"])["rural"].loss)
+    assert losses[0] < 0.15
+    check_promise(losses[1] < 2 * losses[0], losses)
