@@ -109,12 +109,13 @@ def advance_releases(
         case CandidateDecided():
             lifecycle, state = _apply_decision(lifecycle, state, event)
         case CandidateDiscarded():
-            state = replace(state, decline_count=0)
+            state = replace(state, decline_count=0, refused_falls={})
         case ReleaseAdded(latest_version):
             lifecycle = replace(lifecycle, decided_version=latest_version, restore_round=None)
-            state = reset_comparisons(state)
+            state = replace(reset_comparisons(state), refused_falls={})
         case RolledBack():
-            lifecycle, state = replace(lifecycle, restore_round=None), reset_comparisons(state)
+            lifecycle = replace(lifecycle, restore_round=None)
+            state = replace(reset_comparisons(state), refused_falls={})
         case RestoreCancelled() if lifecycle.restore_round is not None:
             lifecycle = replace(lifecycle, restore_round=None)
             state = replace(state, has_restored=False)

@@ -95,6 +95,8 @@ class ReleaseState:
     winner: Winner | None = None
     # The members that the release serves worse than an earlier one did.
     falls: dict[str, MemberFall] = field(default_factory=dict)
+    # The clear falls on lost candidates since the release, by members that have been absent since.
+    refused_falls: dict[str, MemberFall] = field(default_factory=dict)
 
     @property
     def is_decline_confirmed(self) -> bool:
@@ -184,6 +186,7 @@ def _count_missed_candidate(
         unscored_members=record_attendance(state.unscored_members, member_ids, present_ids),
         winner=winner,
         falls={key: fall for key, fall in state.falls.items() if key in member_ids},
+        refused_falls={key: fall for key, fall in state.refused_falls.items() if key in member_ids},
     )
 
 
@@ -245,10 +248,10 @@ def decide_candidate(
     if result.has_won:
         falls = state.winner.falls if state.winner else state.falls
         decision = replace(decision, harmed_member_ids=list_clear_falls(falls))
-        state = release_winner(state) if is_automatic else state
+        state = replace(release_winner(state), refused_falls={}) if is_automatic else state
         return decision, reset_comparisons(state)
     if is_following_shift:  # The first steps on new data can be worse than the outdated release.
-        return decision, state
+        return decision, replace(state, refused_falls={})
     decline_count = state.decline_count + 1 if result.is_clear else int(result.has_declined)
     should_restore = has_release and decline_count > 1 and not state.has_restored
     round_count = state.declined_round_count + interval * (has_release and decline_count > 0)
@@ -308,6 +311,8 @@ def _compare_models(
     if all_pairs := list_score_pairs(measured, quorum, primary_metric):
         pairs = all_pairs[0]
         state = _record_pairs(state, pairs, measured)
+        absent_falls = {key: f for key, f in state.refused_falls.items() if key not in measured}
+        state = replace(state, refused_falls=absent_falls)
         known = state.members | state.unscored_members
         clear_change = compute_clear_change(pairs)
         absence_cost = estimate_absence_cost(state.members, outlier_limit)
@@ -342,7 +347,15 @@ def _compare_models(
             scores = dict(zip(pairs.member_ids, pairs.candidate.tolist(), strict=True))
             counts = {key: m.missed_count for key, m in known.items() if m.missed_count}
             falls = record_falls(state.falls, measured, compared, outlier_limit, primary_metric)
+            listed_ids = list_clear_falls(falls)
+            falls |= {key: fall for key, fall in absent_falls.items() if key not in listed_ids}
+            falls = dict(sorted(falls.items()))
             state = replace(state, winner=Winner(scores, counts, absence_cost, falls))
+        # If most members fall too, the present ones show whether a later candidate has recovered.
+        elif get_lower_median(compared[-1].gains) >= 0:
+            falls = record_falls({}, measured, compared, outlier_limit, primary_metric)
+            clear_falls = {key: falls[key] for key in list_clear_falls(falls)}
+            state = replace(state, refused_falls=absent_falls | clear_falls)
     elif result and result.has_won:
         state = replace(state, winner=None)
     return result or _Result(False, "its scores equal the release's"), state
@@ -420,9 +433,13 @@ def _check_harm(
             return _Result(False, reason), state
         win = win._replace(reason=f"{win.reason}; {reason}")
     is_new_harm = not harmed_ids.issubset(state.overruled_member_ids)
-    if is_new_harm and state.harm_delay_count < _MAX_HARM_DELAY_COUNT:
+    is_unconfirmed = len(falling_ids | state.refused_falls.keys()) > outlier_limit
+    if (is_new_harm or is_unconfirmed) and state.harm_delay_count < _MAX_HARM_DELAY_COUNT:
         state = replace(state, harm_delay_count=state.harm_delay_count + 1)
-        return _Result(False, "it is clearly worse for a few members"), state
+        reason = "an earlier candidate was clearly worse for members that are absent"
+        return _Result(
+            False, "it is clearly worse for a few members" if is_new_harm else reason
+        ), state
     if any(pair.candidate.loss is None for pair in measured.values()):
         win = win._replace(reason=f"where its evaluation did not fail, {win.reason}")
     return win, replace(state, overruled_member_ids=tuple(sorted(harmed_ids)))

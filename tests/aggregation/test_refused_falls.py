@@ -1,0 +1,67 @@
+"""A member's clear fall on a lost candidate counts for later ones while that member is absent."""
+
+import pytest
+
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.aggregation import EvaluationSummary
+from layerfair.aggregation.release_lifecycle import (
+    CandidateDiscarded,
+    ReleaseAdded,
+    ReleaseLifecycle,
+    RolledBack,
+    advance_releases,
+)
+from layerfair.aggregation.releases import PairedEvaluation, ReleaseState, decide_candidate
+
+MEMBER_IDS = [f"m{index:02}" for index in range(60)]
+GROUP_IDS = tuple(MEMBER_IDS[:10])
+
+
+def decide_scores(state, group_auc, other_auc=0.83, group_ids=GROUP_IDS, **options):
+    """The release gives the group 0.9, and the others 0.75. Without `group_auc`, it is absent."""
+    evaluations = {
+        key: PairedEvaluation(*(EvaluationSummary(0.5, 0.99, 20_000, None, x, 800) for x in aucs))
+        for key in MEMBER_IDS
+        if None not in (aucs := (group_auc, 0.9) if key in group_ids else (other_auc, 0.75))
+    }
+    options |= {"age": 9, "interval": 10, "has_release": True, "active_count": 60}
+    decision, state = decide_candidate(state, evaluations, MEMBER_IDS, **options)
+    return decision, decode_json(ReleaseState, encode_json(state))
+
+
+@pytest.mark.parametrize("is_automatic", [True, False])
+def test_absent_group_delays_three_candidates_and_is_then_listed(is_automatic):
+    decision, state = decide_scores(ReleaseState(), 0.6)
+    assert decision.outcome == "lost"
+    for _ in range(3):
+        decision, state = decide_scores(state, None)
+        assert decision.outcome == "lost"
+        assert "absent" in decision.reason
+    decision, state = decide_scores(state, None, is_automatic=is_automatic)
+    assert (decision.outcome, decision.harmed_member_ids) == ("won", GROUP_IDS)
+    assert bool(state.refused_falls) != is_automatic
+    assert decide_scores(state, 0.9)[0].harmed_member_ids == ()
+
+
+def test_single_absent_member_is_listed_without_a_further_delay():
+    decision, state = decide_scores(ReleaseState(), 0.3, 0.751, GROUP_IDS[:1])
+    assert decision.outcome == "lost"
+    decision, _ = decide_scores(state, None, 0.8, GROUP_IDS[:1])
+    assert (decision.outcome, decision.harmed_member_ids) == ("won", GROUP_IDS[:1])
+
+
+@pytest.mark.parametrize("scores", [[(0.6, 0.83), (0.9, 0.74)], [(0.6, 0.5)]])
+def test_fall_that_has_ended_or_that_most_members_shared_delays_nothing(scores):
+    state = ReleaseState()
+    for aucs in scores:
+        decision, state = decide_scores(state, *aucs)
+        assert decision.outcome == "lost"
+    decision, _ = decide_scores(state, None)
+    assert (decision.outcome, decision.harmed_member_ids) == ("won", ())
+
+
+@pytest.mark.parametrize("event", [CandidateDiscarded(), ReleaseAdded(5), RolledBack()])
+def test_fall_ends_with_its_training_or_its_release(event):
+    _, state = advance_releases(ReleaseLifecycle(), decide_scores(ReleaseState(), 0.6)[1], event)
+    decision, _ = decide_scores(state, None)
+    assert (decision.outcome, decision.harmed_member_ids) == ("won", ())
