@@ -198,8 +198,8 @@ def test_mostly_empty_column_is_reported_unless_it_was_so_in_the_statistics(capl
     assert not caplog.records
     preprocessing.transform(create_table(100, amount=[1, *[None] * 99]))
     assert "column 'amount' has no number in 99 of its 100 rows" in caplog.text
-    preprocessing.transform(create_table(40, channel=["atm", "web.", "atm", "atm"] * 10))
-    assert "has ['web.'] instead of ['atm', 'web']" in caplog.text
+    preprocessing.transform(create_table(40, channel=["atm", "www", "atm", "atm"] * 10))
+    assert "has ['www'] instead of ['atm', 'web']" in caplog.text
 
 
 @pytest.mark.parametrize(
@@ -215,6 +215,14 @@ def test_mostly_empty_column_is_reported_unless_it_was_so_in_the_statistics(capl
 def test_rounding_errors_are_not_amplified(values, scale):
     result = pool_tables([{"x": values}] * 3, numeric_columns=["x"])
     assert Preprocessing.from_statistics(result).standardizations["x"].scale == pytest.approx(scale)
+
+
+def test_final_period_is_a_spelling_of_a_category():
+    tables = [{"x": ["atm", "Acme Inc."]}] * 3 + [{"x": ["atm.", "Acme Inc"]}]
+    result = pool_tables(tables, categorical_columns=["x"])
+    assert result.categorical["x"].frequencies == {"Acme Inc.": 4, "atm": 4}
+    features = Preprocessing.from_statistics(result).transform(pd.DataFrame(tables[-1]))
+    assert features.tolist() == [[0, 1], [1, 0]]
 
 
 def test_spellings_of_a_category_are_pooled_unless_members_distinguish_them():

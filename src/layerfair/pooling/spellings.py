@@ -10,12 +10,13 @@ from collections.abc import Mapping
 _INTEGER = re.compile(r"(-?)0*([0-9]{1,200}?)(?:[.,](?:00?|0{4,}))?")
 _TEXT_FORMULA = re.compile(r'="(.+)"')
 _MIDNIGHT = re.compile(r"([0-9]{4}-[0-9]{2}-[0-9]{2})[ t]00:00:00")
+_FINAL_PERIOD = re.compile(r"(.*[^\W\d_])\.")
 
 
 def fold_category(category: str) -> str:
-    """Return the same text for spellings that differ in case, width or a number's format."""
+    """Return one text for spellings that differ in case, width, a number's format or a period."""
     text = unicodedata.normalize("NFKC", category).casefold()
-    for pattern in (_TEXT_FORMULA, _MIDNIGHT, _INTEGER):
+    for pattern in (_TEXT_FORMULA, _MIDNIGHT, _INTEGER, _FINAL_PERIOD):
         if match := pattern.fullmatch(text):
             text = "".join(match.groups())
     return text
