@@ -282,6 +282,23 @@ def test_thousands_beside_codes_of_varying_width_are_no_decimals(tmp_path):
     assert read_table(path, ["income"], decimal=",")["income"].tolist() == [45_000, 52_300]
 
 
+@pytest.mark.parametrize("style", [",", "xlsx"])
+@pytest.mark.parametrize(("filler_count", "has_ids"), [(2, False), (1200, False), (30, True)])
+def test_rows_of_filled_down_formulas_are_refused(tmp_path, style, filler_count, has_ids):
+    header = ["id", "amount", "age", "fraud"]
+    rows = [[i, i * 37 % 90 + 0.25, i % 7, i % 2] for i in range(50)]
+    rows += [[50 + i if has_ids else "", "", "", 0] for i in range(filler_count)]
+    with pytest.raises(ConfigurationError, match=r"from row 52 on .* filled down"):
+        read_table(write_rows(tmp_path, [header, *rows], style), header[1:])
+    rows[-1][:2] = 99, "NA"
+    assert len(read_table(write_rows(tmp_path, [header, *rows], style), header[1:])) == len(rows)
+
+
+def test_records_that_are_sorted_with_missing_values_last_are_read(tmp_path):
+    rows = [[i, i + 0.25 if i < 50 else "", i % 7, "web", "rent" * (i < 50)] for i in range(90)]
+    assert len(read_table(write_rows(tmp_path, [HEADER, *rows], ","), ["amount"])) == 90
+
+
 def test_row_of_means_is_refused(tmp_path):
     rows = [[100 + i, i * 37 % 90 + 0.25, i % 7, "web", "rent"] for i in range(200)]
     means = np.mean([row[1:3] for row in rows], axis=0).round(2).tolist()

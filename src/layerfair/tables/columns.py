@@ -29,7 +29,7 @@ from layerfair.tables.sheets import (
     create_number_cell,
     find_columns,
 )
-from layerfair.tables.totals import RowLayout, find_summary_row
+from layerfair.tables.totals import RowLayout, find_filler_row, find_summary_row
 
 _BLOCK_ROW_COUNT = 1024
 
@@ -165,5 +165,11 @@ def read_sheet_columns(sheet: Sheet, request: ColumnRequest) -> Columns:
         raise ConfigurationError(
             f"row {row_numbers[index]} ({content!r:.200}) looks like a summary of other rows; "
             "delete it and any others, or move it if it is a record"
+        )
+    if len(row_numbers) and (index := find_filler_row(layout)) is not None:
+        raise ConfigurationError(
+            f"the rows from row {row_numbers[index]} on lack the cells of a record, as if a "
+            "formula was filled down; delete them or, if they are records, write NA for a missing "
+            "number in the last one"
         )
     return Columns(row_numbers, values, categories, texts, codes)

@@ -23,6 +23,7 @@ _MIN_TERM_COUNT, _MIN_LONG_TERM_COUNT, _MIN_RESOLUTION_MULTIPLE = 3, 10, 1000
 _MAX_FRACTION_RESOLUTION = 0.01  # Few values lie further apart than their last digit.
 _MAX_RARE_SHARE = 0.01
 _MAX_COMMON_EMPTY_SHARE = 0.75  # A record usually lacks the cell of an emptier column.
+_MIN_FILLER_ROW_COUNT, _MAX_USUAL_EMPTY_SHARE = 2, 0.1
 _CODE, _WORDS, _OTHER = range(3)
 _FOOTER_ROW_COUNT, _MIN_ROW_COUNT_ABOVE_FOOTER = 3, 20
 
@@ -89,6 +90,22 @@ class RowLayout:
         is_labeled &= _is_rare(is_labeled.sum(), len(kinds))
         is_labeled[list(self.labels)] = True
         return has_code, is_labeled
+
+
+def find_filler_row(layout: RowLayout) -> int | None:
+    """Return the index of the first of the final rows that have only filled-down formulas.
+
+    They lack at least half of the cells, which nearly all rows above have.
+    """
+    is_empty = np.concatenate(layout.empty_blocks)
+    (indexes,) = np.nonzero((is_empty != is_empty[-1]).any(axis=1))
+    if not len(indexes):
+        return None
+    records = is_empty[: (start := int(indexes[-1]) + 1)]
+    is_gap = is_empty[-1] & (is_usual := records.mean(axis=0) <= _MAX_USUAL_EMPTY_SHARE)
+    min_row_count = _MIN_FILLER_ROW_COUNT if is_gap[0] else _MIN_LONG_TERM_COUNT
+    has_gaps = 2 * is_gap.sum() >= max(4, is_usual.sum())
+    return start if has_gaps and min(start, len(is_empty) - start) >= min_row_count else None
 
 
 def find_summary_row(columns: Collection[NDArray[np.float64]], layout: RowLayout) -> int | None:
