@@ -126,6 +126,17 @@ def test_scores_equal_those_of_scikit_learn():
     assert compare_logits("auc", to_logits(log_odds), to_logits(-log_odds), 0 * labels) is None
 
 
+@pytest.mark.parametrize("deviation", [1, 30])
+def test_confident_rows_of_three_classes_are_not_tied(deviation):
+    generator = np.random.default_rng(0)
+    logits = generator.normal(0, 1, (2000, 3))
+    labels = (logits + generator.normal(0, 0.7, logits.shape)).argmax(axis=1)
+    logits = (deviation * logits).astype(np.float32)
+    others = [np.logaddexp(*np.delete(logits.astype(np.float64), i, axis=1).T) for i in range(3)]
+    expected = np.mean([roc_auc_score(labels == i, logits[:, i] - others[i]) for i in range(3)])
+    assert compute_score("auc", logits, labels) == pytest.approx(expected, abs=1e-6)
+
+
 def test_validation_labels_change_neither_the_judged_logits_nor_the_alerts():
     training = parse_rows("training", draw_rows(5, 5000)[:2])
     features, labels, _ = draw_rows(6, 3000)

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 
 import numpy as np
-from scipy.special import log_softmax, stdtrit
+from scipy.special import logsumexp, stdtrit
 
 from layerfair.client.ranking_scores import compute_ranking_score
 from layerfair.scoring.fitting import Floats, Labels
@@ -38,6 +38,21 @@ class Comparison:
         )
 
 
+def _compute_log_odds(logits: Floats) -> Floats:
+    """Return each class's log-odds, which unlike its probabilities do not saturate into ties."""
+    if logits.shape[1] == 2:
+        return logits - logits[:, ::-1]
+    log_odds = (logits := logits.astype(np.float64)).copy()
+    rows, best = np.arange(len(logits)), logits.argmax(axis=1)
+    log_odds[rows, best] = -np.inf
+    others = logsumexp(log_odds, axis=1)
+    # Only the best class's probability can round to 1.
+    log_odds -= np.logaddexp(others, logits[rows, best])[:, None]
+    log_odds -= np.log1p(-np.exp(log_odds))
+    log_odds[rows, best] = logits[rows, best] - others
+    return log_odds
+
+
 def compute_score(metric: str, logits: Floats, labels: Labels) -> float | None:
     """Return `metric`, or None if it needs a second class among `labels`."""
     if metric == "accuracy":
@@ -50,9 +65,7 @@ def compute_score(metric: str, logits: Floats, labels: Labels) -> float | None:
             np.bincount(labels, logits.argmax(1) == labels),
         )
         return float(np.mean(correct_counts[counts > 0] / counts[counts > 0]))
-    # Unlike probabilities, log-odds do not saturate into ties.
-    scores = logits - logits[:, ::-1] if logits.shape[1] == 2 else log_softmax(logits, axis=1)
-    return compute_ranking_score(metric, scores, labels)
+    return compute_ranking_score(metric, _compute_log_odds(logits), labels)
 
 
 def compare_logits(
