@@ -346,9 +346,11 @@ def test_opacus_behind_a_computed_module_name_discards_a_plain_update(tmp_path, 
     assert result.stderr.splitlines()[-1] == "is_private=True"
 
 
-def test_noise_reaches_no_buffer_but_batch_statistics(tmp_path):
+@pytest.mark.parametrize(("is_frozen", "is_training"), [(False, True), (True, True), (True, False)])
+def test_noise_reaches_no_buffer_but_batch_statistics(tmp_path, is_frozen, is_training):
     def create_network():
         model = Network()
+        model.norm.requires_grad_(not is_frozen).train(is_training)
         model.register_buffer("offsets", torch.arange(3))
         model.frozen.register_buffer("mean", torch.zeros(8))
         model.frozen.register_buffer("var", torch.ones(8))
@@ -366,7 +368,7 @@ def test_noise_reaches_no_buffer_but_batch_statistics(tmp_path):
             weights = client.fetch_model(0, timeout=120).weights
     buffers = create_network().named_buffers()
     changed_names = {name for name, tensor in buffers if not np.array_equal(weights[name], tensor)}
-    assert changed_names == {"norm.running_mean", "norm.running_var"}
+    assert changed_names == ({"norm.running_mean", "norm.running_var"} if is_training else set())
 
 
 def test_a_flower_member_adds_noise_within_its_budget(tmp_path, monkeypatch):

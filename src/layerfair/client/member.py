@@ -31,7 +31,12 @@ from layerfair.client.lineage import record_update_round
 from layerfair.client.local_model import LocalModel as LocalModel
 from layerfair.client.local_model import TrainingCancelledError
 from layerfair.client.loop_lock import iterate_exclusively
-from layerfair.client.noise import NoiseFunction, compute_noisy_changes, list_withheld_buffers
+from layerfair.client.noise import (
+    NoiseFunction,
+    compute_noisy_changes,
+    list_advanced_counters,
+    list_withheld_buffers,
+)
 from layerfair.client.outbox import (
     discard_damaged_update,
     discard_disclosing_update,
@@ -179,6 +184,8 @@ class _MemberLoop:
     may_substitute_tensors: bool
     attachments: Mapping[str, bytes] | None
     default_settings: dict[str, Any] = field(default_factory=dict)
+    advanced_counters: set[str] = field(default_factory=set)
+    """Of all trainings so far, so that a diverged one withholds the same buffers."""
     rejection_counts: Counter[int] = field(default_factory=Counter)
     """By version: the updates that were rejected while their round was open."""
 
@@ -411,8 +418,10 @@ class _MemberLoop:
         trained = join_tied_changes(base, trained)
         names = self.local_model.list_local_names()
         if self.add_noise is not None:
+            self.advanced_counters.update(list_advanced_counters(base, trained))
+            buffer_names = self.local_model.list_buffer_names()
             names = sorted(
-                {*names, *list_withheld_buffers(base, self.local_model.list_buffer_names())}
+                {*names, *list_withheld_buffers(base, buffer_names, self.advanced_counters)}
             )
             # The direction of `trained` would disclose whether the training diverged.
             changes = compute_noisy_changes(self.add_noise, base, trained, names)

@@ -18,22 +18,37 @@ from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES
 
 # Flax names its statistics `mean` and `var`, as a constant feature scaling does.
 _BATCH_NORM_PATTERN = re.compile("batch_?(norm|stats)", re.IGNORECASE)
+_COUNTER_SUFFIX = "num_batches_tracked"
 
 NoiseFunction = Callable[[Weights], Mapping[str, Any]]
 
 
-def list_withheld_buffers(base: Model, declared_names: Collection[str]) -> set[str]:
+def list_advanced_counters(base: Model, trained: Arrays) -> set[str]:
+    """Return the counters of the BatchNorm layers that the training ran in training mode."""
+    names = [name for name in trained if name.endswith(_COUNTER_SUFFIX)]
+    return {name for name in names if compute_change(base, trained, name).any()}
+
+
+def list_withheld_buffers(
+    base: Model, declared_names: Collection[str], advanced_counters: Collection[str] = ()
+) -> set[str]:
     """Return the buffers that get neither a change nor noise: all but BatchNorm's statistics.
 
     Noise would corrupt a constant for every member. The choice uses only names and dtypes, because
-    whether a buffer has changed depends on the rows.
+    whether a buffer has changed depends on the rows. The exception is a frozen layer's counter,
+    which shows only its mode: its statistics are constants unless it is in `advanced_counters`.
     """
     weights = base.published_weights
     names = {n for n, array in weights.items() if CODE_BY_DTYPE[array.dtype] not in FLOAT_CODES}
     names.update(base.buffer_names & weights.keys(), declared_names)
     names |= (statistic_names := find_statistic_names(weights))
     names -= {name for name in statistic_names if _BATCH_NORM_PATTERN.search(name)}
-    names -= {*filter(STATISTIC_PATTERN.search, weights), *base.frozen_names}
+    names -= {name for name in weights if STATISTIC_PATTERN.search(name)}
+    for name in weights.keys() - advanced_counters:
+        prefix = name.removesuffix(_COUNTER_SUFFIX)
+        if prefix != name and f"{prefix}weight" in base.frozen_names:
+            names |= {f"{prefix}running_mean", f"{prefix}running_var"} & weights.keys()
+    names -= base.frozen_names
     # A tied tensor would otherwise bring its noise.
     return names.union(*(group for group in base.tied_groups if names.intersection(group)))
 
