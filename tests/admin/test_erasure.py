@@ -2,12 +2,12 @@
 
 import json
 import zlib
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 
 import numpy as np
 import pytest
 from support.backups import restore_cluster
-from support.cluster import start_cluster, wait_until
+from support.cluster import copy_deployment, start_cluster, wait_until
 from support.commands import read_json, run_command
 from support.models import ModelApi, add_model
 from support.moves import finish_move, prepare_move
@@ -22,6 +22,7 @@ from layerfair.archive.frames import join_frames, split_frames
 from layerfair.archive.release_lookup import ArchivedRelease
 from layerfair.client import ApiError, Transport
 from layerfair.client.joining import join_deployment
+from layerfair.cluster.local import LocalCluster, stop_servers
 from layerfair.coordinator.erased_records import rewrite_segment
 from layerfair.rounds import keys
 from layerfair.rounds.pseudonyms import replace_member_ids
@@ -168,12 +169,14 @@ def test_restore_of_an_earlier_backup_erases_the_member_again_also_after_a_move(
         assert list_naming_parts(source.admin_kit, tmp_path / "backup")
         run_command(source.admin_kit, "member", "rotate", NAME)
         run_command(source.admin_kit, "member", "erase", NAME, "--yes")
+        pseudonym = get_erasure(source.admin_kit)["pseudonym"]
     with ExitStack() as stack:
         restored = restore_cluster(source, tmp_path / "backup", tmp_path / "new", server_count=1)
         stack.enter_context(restored)
         finish_move(moved := prepare_move(stack, restored, tmp_path / "moved", 1))
         wait_until(lambda: get_erasure(moved.admin_kit)["finished_at"])
         assert list_naming_parts(moved.admin_kit, tmp_path / "after") == []
+        assert get_erasure(moved.admin_kit)["pseudonym"] == pseudonym
         moved_kit = moved.directory / "members" / kit.name
         assert RawApi(moved_kit).request("GET", "/v1/status").status == 401
 
@@ -329,3 +332,59 @@ def test_paused_model_does_not_delay_the_erasure_of_a_participant(
     assert [update["update_id"] for update in report["updates"]] == ["kept"]
     assert pseudonym not in report["members"]
     assert list_naming_parts(admin_kit, tmp_path / "resumed") == []
+
+
+@pytest.mark.parametrize("is_leaver_last", [False, True])
+def test_closed_round_of_a_paused_model_does_not_delay_an_erasure(
+    cluster, tmp_path, is_leaver_last
+):
+    """The closed round is published only once its predecessor's version has an evaluation."""
+    admin_kit = cluster.admin_kit
+    stayer, leaver = RawApi(cluster.member_kits["member-001"]), RawApi(add_member(cluster))
+    leaver.wait_for_report((base := leaver.complete_round("committed")).version)
+    first, last = (stayer, leaver) if is_leaver_last else (leaver, stayer)
+    assert first.put_update("published", base).status == 200
+    model = stayer.fetch_model(base.version)
+    assert last.put_update("closed", base).status == 200
+    wait_until(lambda: fetch_json(admin_kit, "/v1/status")["open_round"] == model.version + 2)
+    run_command(admin_kit, "cluster", "pause")
+    run_command(admin_kit, "member", "erase", NAME, "--yes")
+    wait_until(lambda: get_erasure(admin_kit)["finished_at"], 60)
+    assert list_naming_parts(admin_kit, tmp_path / "after") == []
+
+    stayer.put_evaluation(model)
+    stayer.put_evaluation(model := stayer.fetch_model(model.version))
+    update_ids = [
+        update["update_id"] for update in stayer.wait_for_report(model.version)["updates"]
+    ]
+    assert update_ids == ([] if is_leaver_last else ["closed"])
+    assert stayer.get_receipt("published" if is_leaver_last else "closed")["state"] == "committed"
+    assert list_naming_parts(admin_kit, tmp_path / "resumed") == []
+    assert_no_unexpected_errors(cluster)
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_erasure_removes_an_initial_member_from_every_bootstrap_file(tmp_path, server_count):
+    """The servers run from copies. One is stopped, and one is replaced afterwards."""
+    original = start_cluster(tmp_path / "operator", server_count=server_count)
+    machines = LocalCluster(copy_deployment(original, tmp_path / "machines"), ())
+    with closing(original), closing(machines):
+        for server in machines.servers:
+            server.start()
+        run_command(None, "cluster", "activate", "--directory", original.directory)
+        machines.wait_until_ready()
+        deployment_id = fetch_json(original.admin_kit, "/v1/status")["deployment_id"]
+        stop_servers(machines.servers[2:])
+        run_command(original.admin_kit, "member", "erase", "member-003", "--yes")
+        wait_until(lambda: get_erasure(original.admin_kit)["finished_at"])
+        for server in machines.servers[2:]:
+            server.start()
+        paths = list(tmp_path.glob("*/servers/*/bootstrap.json"))
+        assert len(paths) == 2 * server_count
+        wait_until(lambda: not any(b"member-003" in path.read_bytes() for path in paths))
+
+        machines.servers[0].kill()
+        (machines.servers[0] if server_count == 1 else original.servers[0]).start()
+        run_command(original.admin_kit, "cluster", "wait", "--timeout=180")
+        assert fetch_json(original.admin_kit, "/v1/status")["deployment_id"] == deployment_id
+        assert RawApi(original.member_kits["member-001"]).complete_round().version == 1

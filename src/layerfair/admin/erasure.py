@@ -1,18 +1,31 @@
 """Erase a member, and follow the erasure."""
 
+from contextlib import suppress
 from typing import Any
 
 from layerfair.admin import access
+from layerfair.admin.kit_record import is_in_deployment, list_linked_kits
 from layerfair.admin.kits import check_member_exists, fetch_member_list
 from layerfair.admin.session import AdminSession
 from layerfair.client.errors import ApiError
-from layerfair.protocol.kit import validate_member_id
+from layerfair.cluster.provisioning import Deployment
+from layerfair.deployment_id import remove_initial_members
+from layerfair.errors import ConfigurationError
+from layerfair.protocol.kit import Kit, validate_member_id
 
 _PATH = "/v1/admin/erasures"
 
 
 def fetch_erasures(session: AdminSession) -> list[dict[str, Any]]:
     return list(session.get(_PATH)["erasures"])
+
+
+def _remove_initial_members(kit: Kit) -> None:
+    """Rewrite `bootstrap.json` in the kit's deployment directory, and in its predecessors."""
+    for linked_kit in filter(is_in_deployment, list_linked_kits(kit)):
+        with suppress(ConfigurationError, OSError):  # A copy may be read-only.
+            for config in Deployment(linked_kit.directory.resolve().parent).load_server_configs():
+                remove_initial_members(config)
 
 
 def erase_member(session: AdminSession, member_id: str) -> dict[str, Any]:
@@ -30,4 +43,5 @@ def erase_member(session: AdminSession, member_id: str) -> dict[str, Any]:
                 check_member_exists(member_id, members)
             raise
     access.save_access_list(session)
+    _remove_initial_members(session.transport.kit)
     return dict(erasure)

@@ -87,7 +87,8 @@ def _repeat_erasures(values: dict[str, bytes], access_list: AccessList) -> dict[
     listed_ids = {member.member_id for member in access_list.members}
     for member in list_records(build_snapshot(values), keys.MEMBERS, Member):
         if member.credential_hash in access_list.erased_hashes:
-            change = plan_erasure(build_snapshot(values), member.member_id)
+            pseudonym = access_list.pseudonyms.get(member.credential_hash)
+            change = plan_erasure(build_snapshot(values), member.member_id, pseudonym)
             values = apply_transaction(values, change.transaction)
         elif member.member_id not in listed_ids and member.revoked_at is None:
             revoked = encode_json(replace(member, revoked_at=time.time()))

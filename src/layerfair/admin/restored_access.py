@@ -102,6 +102,7 @@ def choose_access(
         format_version=1,
         credentials=latest.credentials or backup_list.credentials,
         erased_hashes=frozenset().union(*(access_list.erased_hashes for access_list in lists)),
+        pseudonyms={key: value for item in lists for key, value in item.pseudonyms.items()},
         models=_merge_models(backup_list, lists),
     )
     remaining = latest.revoke_hashes(

@@ -16,10 +16,10 @@ from layerfair.rounds.models import MODEL_RANGE, get_record_key, list_model_reco
 from layerfair.rounds.records import Identity, Member, find_record, get_revisions, list_records
 
 
-def plan_erasure(snapshot: Snapshot, member_id: str) -> Change:
+def plan_erasure(snapshot: Snapshot, member_id: str, pseudonym: str | None = None) -> Change:
     """Delete the member from the lists from which later rounds and reports take IDs."""
     member = find_record(snapshot, keys.build_key(keys.MEMBERS, member_id), Member)
-    erasure = Erasure(f"erased-{secrets.token_hex(6)}", member_id, time.time())
+    erasure = Erasure(pseudonym or f"erased-{secrets.token_hex(6)}", member_id, time.time())
     credential_hashes = ([member.credential_hash] if member else []) + [
         keys.parse_last_part(entry.key)
         for entry in snapshot.list(keys.RETIRED_HASHES)
@@ -35,7 +35,9 @@ def plan_erasure(snapshot: Snapshot, member_id: str) -> Change:
     puts = {
         erasure.key: encode_json(erasure),
         **encode_retired_hashes(*credential_hashes),
-        **encode_erased_hashes(credential_hashes),
+        **encode_erased_hashes(
+            credential_hashes, dict.fromkeys(credential_hashes, erasure.pseudonym)
+        ),
         **model_puts,
         # Rewriting it fails the commits that have read the member's record.
         keys.ERASURE_COUNT: encode_json(find_record(snapshot, keys.ERASURE_COUNT, int) or 0),

@@ -1,8 +1,8 @@
 """Who has access to a deployment at one moment."""
 
 import time
-from collections.abc import Set
-from dataclasses import dataclass, replace
+from collections.abc import Mapping, Set
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
 from layerfair._support.serialization import encode_json
@@ -17,7 +17,12 @@ from layerfair.rounds.credentials import (
     list_named_credentials,
     list_retired_hashes,
 )
-from layerfair.rounds.erasures import ERASED_HASH_RANGE, encode_erased_hashes, list_erased_hashes
+from layerfair.rounds.erasures import (
+    ERASED_HASH_RANGE,
+    encode_erased_hashes,
+    get_pseudonyms,
+    list_erased_hashes,
+)
 from layerfair.rounds.members import list_member_records
 from layerfair.rounds.models import MODEL_RANGE, list_model_records
 from layerfair.rounds.records import Member, Published, get_record, list_records
@@ -65,6 +70,8 @@ class AccessList:
     retired_hashes: frozenset[str] = frozenset()
     erased_hashes: frozenset[str] = frozenset()
     models: tuple[ModelAccess, ...] = ()
+    pseudonyms: Mapping[str, str] = field(default_factory=dict)
+    """By erased hash."""
 
     @property
     def order(self) -> tuple[int, int]:
@@ -117,7 +124,7 @@ class AccessList:
 
     def encode_records(self) -> dict[str, bytes]:
         values = encode_credentials(*self.credentials) | encode_retired_hashes(*self.retired_hashes)
-        values |= encode_erased_hashes(self.erased_hashes)
+        values |= encode_erased_hashes(self.erased_hashes, self.pseudonyms)
         for member in self.members:
             values[keys.build_key(keys.MEMBERS, member.member_id)] = encode_json(member)
             if member.revoked_at is None:
@@ -136,4 +143,5 @@ def get_access_list(snapshot: Snapshot) -> AccessList:
         frozenset(list_retired_hashes(snapshot)),
         list_erased_hashes(snapshot),
         list_model_access(snapshot),
+        get_pseudonyms(snapshot),
     )

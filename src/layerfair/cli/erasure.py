@@ -33,8 +33,8 @@ on them.
   The hashes of its credentials, so that no restore revives them.
   Earlier backups, and what others have downloaded. Take a new backup once the erasure is \
 finished, and delete the earlier ones.
-  Its ID in files that servers do not manage: logs, bootstrap.json, and your members/ and \
-invitations/ directories.
+  Its ID in files that servers do not manage: logs, your members/ and invitations/ \
+directories, and the directories that a move or restore has superseded.
   Deleted bytes on the servers' disks, until etcd and the file system reuse that space."""
 
 

@@ -38,6 +38,8 @@ class BootstrapFile:
     """Makes the file of a restore unique, as the credential hashes make the others."""
     initial_model_digest: str | None = None
     """SHA-256. Releases before 0.4 did not write it."""
+    deployment_id: str | None = None
+    """The file's digest from before an erasure removed `members`."""
 
     def check_initial_model(self, path: Path, digest: str) -> None:
         if self.initial_model_digest not in (None, digest):

@@ -44,13 +44,28 @@ from layerfair.storage.writer import create_memory_source, write_object
 
 # Finding a member in the recent rounds reads all of them, which can be tens of megabytes.
 _RECHECK_SECONDS = 1800.0
+_PROGRESS_KEYS = (keys.OPEN_ROUND, keys.PUBLISHED, keys.COMMITTED)
 
 
 def _is_at_rest(snapshot: Snapshot) -> bool:
-    """Return whether the model is paused, and every closed round is published."""
+    """Return whether the model is paused, and no closed round can be published.
+
+    A publication reads its inputs only after the previous round's commit, which may never come.
+    """
     open_number = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number
     version = get_record(snapshot, keys.PUBLISHED, Published).version
-    return version == open_number - 1 and get_settings(snapshot).paused
+    is_committed = get_record(snapshot, keys.COMMITTED, int) == version
+    return (version == open_number - 1 or not is_committed) and get_settings(snapshot).paused
+
+
+def _describe_waits(name: str, is_paused: bool, has_history: bool, has_rounds: bool) -> list[str]:
+    if is_paused:
+        return [f"model {name!r} must publish its closed round"]
+    steps = {
+        "publish a round, to drop its update": has_history,
+        "archive the rounds that name it": has_rounds,
+    }
+    return [f"model {name!r} must {step}, or be paused" for step in steps if steps[step]]
 
 
 @dataclass
@@ -73,17 +88,13 @@ class Eraser:
             if await self._rewrite_paused_model(name, erasures):
                 return None
             has_history, has_rounds = await self._find_active_members(name, erasures)
-            for member_id in has_history:
-                reasons[member_id].append(
-                    f"model {name!r} must publish a round, to drop its update, or be paused"
-                )
-            for member_id in has_rounds:
-                reasons[member_id].append(
-                    f"model {name!r} must archive the rounds that name it, or be paused"
-                )
             if has_history or has_rounds:
                 # After a pause, the last closed round is still published.
                 is_paused = get_settings(await self._read_model(name, *keys.SETTINGS_KEYS)).paused
+                for member_id in has_history | has_rounds:
+                    reasons[member_id] += _describe_waits(
+                        name, is_paused, member_id in has_history, member_id in has_rounds
+                    )
                 awaited_key = keys.PUBLISHED if has_history or is_paused else keys.ARCHIVE
                 watched_keys += [scope_key(name, key) for key in (awaited_key, keys.SETTINGS)]
         ready = {key: erasure.pseudonym for key, erasure in erasures.items() if not reasons[key]}
@@ -117,13 +128,13 @@ class Eraser:
 
     async def _rewrite_paused_model(self, name: str, erasures: Mapping[str, Erasure]) -> bool:
         """Return whether the model named the members, if it is paused and so archives nothing."""
-        state_keys = (keys.PUBLISHED, keys.OPEN_ROUND, keys.REVOCATIONS, *keys.SETTINGS_KEYS)
+        state_keys = (*_PROGRESS_KEYS, keys.REVOCATIONS, *keys.SETTINGS_KEYS)
         if not _is_at_rest(await self._read_model(name, *state_keys)):
             return False
         ranges = map(keys.build_range, records.ROUND_RECORD_TYPES)
         if not _is_at_rest(snapshot := await self._read_model(name, *state_keys, *ranges)):
             return False
-        guard = Transaction(get_revisions(snapshot, keys.PUBLISHED, keys.OPEN_ROUND))
+        guard = Transaction(get_revisions(snapshot, *_PROGRESS_KEYS))
         # Once the revocations have the pseudonyms, no round would drop the members' updates.
         if await self._drop_stored_updates(name, snapshot, erasures.keys(), guard):
             return True

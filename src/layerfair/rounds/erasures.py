@@ -1,6 +1,6 @@
 """The stored erasures of members."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from layerfair.errors import RequestError
@@ -9,7 +9,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.records import list_records
 
 ERASURE_RANGE = keys.build_range(keys.ERASURES)
-ERASED_HASH_RANGE = keys.build_range(keys.ERASED_HASHES, keys_only=True)
+ERASED_HASH_RANGE = keys.build_range(keys.ERASED_HASHES)
 
 
 @dataclass(frozen=True)
@@ -41,10 +41,21 @@ def check_not_being_erased(snapshot: Snapshot, member_ids: Iterable[str]) -> Non
         )
 
 
-def encode_erased_hashes(credential_hashes: Iterable[str]) -> dict[str, bytes]:
+def encode_erased_hashes(
+    credential_hashes: Iterable[str], pseudonyms: Mapping[str, str]
+) -> dict[str, bytes]:
     """Return the records by which a restore recognizes an erased member in an earlier backup."""
-    return {keys.build_key(keys.ERASED_HASHES, digest): b"" for digest in credential_hashes}
+    return {
+        keys.build_key(keys.ERASED_HASHES, digest): pseudonyms.get(digest, "").encode()
+        for digest in credential_hashes
+    }
 
 
 def list_erased_hashes(snapshot: Snapshot) -> frozenset[str]:
     return frozenset(keys.parse_last_part(e.key) for e in snapshot.list(keys.ERASED_HASHES))
+
+
+def get_pseudonyms(snapshot: Snapshot) -> dict[str, str]:
+    """Return them by erased hash. The erasures of 0.5.0 recorded none."""
+    entries = snapshot.list(keys.ERASED_HASHES)
+    return {keys.parse_last_part(e.key): e.value.decode() for e in entries if e.value}

@@ -60,7 +60,7 @@ AUDIT_REQUESTS = "audit-request/"  # The requests that were applied, by request 
 HOLDS = "hold/"  # holds.Hold, by backup ID
 LOADED_OBJECTS = "loaded-object/"  # Empty, by object ID, while a restore or a move loads them
 ERASURES = "erasure/"  # erasures.Erasure, by pseudonym
-ERASED_HASHES = "erased-hash/"  # Empty, by the hash of an erased member's credential
+ERASED_HASHES = "erased-hash/"  # The pseudonym, by the hash of an erased member's credential
 ERASURE_COUNT = "erasure-count"  # Grows when erasures finish. The archives' indexes are then stale.
 INVITATIONS = "invitation/"  # invitations.StoredInvitation, by member, until it is enrolled
 

@@ -1,9 +1,11 @@
-"""Delete this server's scratch files that can derive from an erased member."""
+"""Delete this server's scratch files that can derive from an erased member, and its ID."""
 
 import asyncio
+import logging
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
+from layerfair.deployment_id import remove_initial_members
 from layerfair.rounds import keys
 from layerfair.rounds.erasures import ERASURE_RANGE, list_unfinished_erasures
 from layerfair.rounds.models import MODEL_RANGE, list_model_names
@@ -12,6 +14,8 @@ from layerfair.server.spool import delete_member_uploads
 from layerfair.storage.scratch import Scratch
 
 _RECHECK_SECONDS = 600.0
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -28,6 +32,14 @@ class ErasedFileDeleter:
             member_ids = list_unfinished_erasures(snapshot).keys()
             for name in list_model_names(snapshot):
                 await asyncio.to_thread(self._delete_files, name, member_ids)
+            try:
+                await asyncio.to_thread(remove_initial_members, self.node.config)
+            except OSError as error:  # The server directory may be read-only.
+                logger.warning(
+                    "cannot remove erased members from bootstrap.json: %s. Copy the file from "
+                    "the deployment directory",
+                    error,
+                )
             self._revisions = revisions
         await self.node.metadata.wait_for_change(keys.ERASURES, snapshot.revision, _RECHECK_SECONDS)
 

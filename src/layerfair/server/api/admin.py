@@ -33,7 +33,7 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.comparisons import StoredComparison
 from layerfair.rounds.credentials import NamedCredential, list_named_credentials
-from layerfair.rounds.erasures import ERASED_HASH_RANGE, list_erased_hashes
+from layerfair.rounds.erasures import ERASED_HASH_RANGE, get_pseudonyms, list_erased_hashes
 from layerfair.rounds.last_known import LastKnownByVersion
 from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.ranking import list_recent_versions
@@ -185,7 +185,7 @@ async def list_members(request: web.Request) -> web.Response:
     ranges = map(keys.build_range, (keys.MEMBERS, keys.REFUSALS, keys.MODELS))
     snapshot = await context.metadata.read(keys.PUBLISHED, keys.AUDIT_COUNT, *ranges)
     # Read second, these include every member that is erased in `snapshot`.
-    erased_hashes = list_erased_hashes(await context.node.metadata.read(ERASED_HASH_RANGE))
+    erased = await context.node.metadata.read(ERASED_HASH_RANGE)
 
     def describe_member(member: Member) -> dict[str, Any]:
         scores = last_known.get(member.member_id)
@@ -202,7 +202,8 @@ async def list_members(request: web.Request) -> web.Response:
             "members": list(map(describe_member, members)),
             "published_version": get_record(snapshot, keys.PUBLISHED, Published).version,
             "audit_entry_count": get_entry_count(snapshot),
-            "erased_hashes": sorted(erased_hashes),
+            "erased_hashes": sorted(list_erased_hashes(erased)),
+            "pseudonyms": get_pseudonyms(erased),
             "models": list(map(vars, list_model_access(snapshot))),
         }
     )

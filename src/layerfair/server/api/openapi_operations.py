@@ -99,6 +99,7 @@ _MEMBER_LIST_FIELDS = {
     "published_version": COUNT,
     "audit_entry_count": COUNT,
     "erased_hashes": create_array(DIGEST),
+    "pseudonyms": create_map(STRING),
     "models": create_array(refer_to("ModelAccess")),
 }
 _REQUEST_ID = Parameter("query", "request_id", TOKEN, "A retry with this ID changes nothing.")
