@@ -1,5 +1,6 @@
 """Statistics on running servers: through faults, a backup and a move."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -164,3 +165,33 @@ def test_contributions_survive_a_restore_and_a_move(tmp_path):
         contribute(target.member_kits["member-003"], "march", 2)
         with StatisticsClient(target.admin_kit) as admin:
             check_result(admin.publish_result("march"), range(3))
+
+
+def test_restores_repeat_later_publications(tmp_path):
+    """The second restore has only the first one's directory."""
+    with (
+        start_cluster(tmp_path / "source", member_count=4) as source,
+        StatisticsClient(source.admin_kit) as admin,
+    ):
+        kits = list(source.member_kits.values())
+        admin.create_request("open", ["amount"], ["channel"], min_member_count=3)
+        admin.create_request("other", ["amount"], ["channel"], min_member_count=3)
+        for seed in range(3):
+            contribute(kits[seed], "open", seed)
+            contribute(kits[seed], "other", seed)
+        run_command(source.admin_kit, "backup", "create", tmp_path / "backup")
+        contribute(kits[3], "open", 3)
+        admin.create_request("later", ["amount"], min_member_count=3)
+        for seed in range(4):
+            contribute(kits[seed], "later", seed)
+        results = {name: admin.publish_result(name) for name in ("open", "later")}
+        path = "/v1/admin/statistics/open/publication"
+        assert RawApi(kits[0]).request("GET", path).status == 403
+    for name in ("first", "second"):
+        restored = restore_cluster(source, tmp_path / "backup", tmp_path / name, server_count=1)
+        with restored, StatisticsClient(restored.admin_kit) as admin:
+            assert {key: admin.fetch_result(key) for key in results} == results
+            with pytest.raises(ApiError, match="would disclose the values of fewer than 3"):
+                admin.publish_result("other")
+        shutil.rmtree(source.directory)
+        source = restored

@@ -2,7 +2,7 @@
 
 import time
 import uuid
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from layerfair._support.files import replace_file
@@ -11,6 +11,7 @@ from layerfair.admin.restored_models import apply_transaction, repeat_model_chan
 from layerfair.admin_actions.audit import Change, Origin, add_audit_entry
 from layerfair.admin_actions.enrollment import list_eligible_models, remove_from_rounds
 from layerfair.admin_actions.erasure import plan_erasure
+from layerfair.admin_actions.statistics import list_published_requests, plan_publication
 from layerfair.backup.access_list import AccessList
 from layerfair.backup.manifest import (
     OBJECTS_NAME,
@@ -38,7 +39,7 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.rounds.releases.records import get_releases
-from layerfair.rounds.statistics import list_contribution_keys
+from layerfair.rounds.statistics import StoredPublication, list_contribution_keys
 from layerfair.storage.layout import ObjectReference
 
 _REPLACED_PREFIXES = (
@@ -96,6 +97,17 @@ def _repeat_erasures(values: dict[str, bytes], access_list: AccessList) -> dict[
     return values
 
 
+def _repeat_publications(
+    values: dict[str, bytes], publications: Iterable[StoredPublication]
+) -> dict[str, bytes]:
+    snapshot = build_snapshot(values)
+    published_names = {request.name for request in list_published_requests(snapshot)}
+    for publication in publications:
+        if publication.request.name not in published_names:
+            values = apply_transaction(values, plan_publication(snapshot, publication))
+    return values
+
+
 def _renumber_backup(backup: Backup, snapshot: Snapshot, first_version: int) -> Renumbering:
     manifest, checkpoint = backup.manifest, Checkpoint()
     if reference := get_record(snapshot, keys.PUBLISHED, Published).checkpoint:
@@ -137,6 +149,7 @@ def write_renumbered_backup(
     first_version: int,
     access_list: AccessList,
     added_values: Mapping[str, bytes],
+    publications: Iterable[StoredPublication] = (),
 ) -> None:
     """A second call replaces the first one's result, and keeps its copies of `backup`'s objects."""
     directory = staged.load_server_configs()[0].directory / RESTORE_DIRECTORY_NAME
@@ -145,6 +158,7 @@ def write_renumbered_backup(
     details = {"version": manifest.published_version, "new_version": first_version}
     change, origin = Change(Transaction(), details), Origin(uuid.uuid4().hex, None)
     values = repeat_model_changes(renumbering.values, access_list.models)
+    values = _repeat_publications(values, publications)
     values = {
         **_repeat_erasures(values, access_list),
         **add_audit_entry(snapshot, "backup.restore", change, origin).puts,

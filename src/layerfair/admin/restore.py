@@ -25,6 +25,7 @@ from layerfair.admin.old_servers import (
     list_announced_urls,
     seal_reachable_servers,
 )
+from layerfair.admin.published_statistics import read_publications
 from layerfair.admin.renumbered_backup import write_renumbered_backup
 from layerfair.admin.restored_access import RestoredAccess, choose_access, read_saved_list
 from layerfair.admin.successor import (
@@ -204,7 +205,10 @@ def _write_initial_state(
     values = {keys.SEAL_ORDER: encode_json(order)}
     if not access.is_final:
         values[keys.SUSPENSION] = b""
-    write_renumbered_backup(staged, backup, order.first_version, access.access_list, values)
+    publications = read_publications(load_kit(source.admin_kit))
+    write_renumbered_backup(
+        staged, backup, order.first_version, access.access_list, values, publications
+    )
     return access
 
 

@@ -14,6 +14,7 @@ from layerfair.admin.kit_record import (
     is_writable,
     read_record,
 )
+from layerfair.admin.published_statistics import copy_publications
 from layerfair.backup.manifest import Manifest
 from layerfair.cluster.maintenance import list_serials
 from layerfair.cluster.provisioning import (
@@ -131,6 +132,7 @@ def link_successor(staged: Deployment, deployment: Deployment, source: Deploymen
     link = encode_link(deployment.admin_kit, kit.directory)
     own_fields = KitRecord(predecessors=link, deployment_id=deployment_id)
     extend_file(staged.admin_kit, read_record(kit).merge(own_fields))
+    copy_publications(kit, staged.admin_kit)
 
 
 def list_old_urls(source: Deployment, manifest: Manifest) -> frozenset[str]:

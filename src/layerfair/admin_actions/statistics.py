@@ -15,6 +15,7 @@ from layerfair.rounds.statistics import (
     REQUEST_RANGE,
     Fingerprints,
     StoredContribution,
+    StoredPublication,
     StoredRequest,
     build_contribution_range,
     get_contributions,
@@ -36,6 +37,15 @@ def _plan_end(snapshot: Snapshot, ended: StoredRequest) -> Transaction:
         {ended.key: encode_json(ended)},
         delete_prefixes=[build_contribution_range(ended.name).key],
     )
+
+
+def plan_publication(snapshot: Snapshot, publication: StoredPublication) -> Transaction:
+    name = publication.request.name
+    puts = {
+        keys.build_key(keys.STATISTICS_RESULTS, name): encode_json(publication.result),
+        keys.build_key(keys.STATISTICS_FINGERPRINTS, name): encode_json(publication.fingerprints),
+    }
+    return _plan_end(snapshot, publication.request).merge(Transaction(puts=puts))
 
 
 def request_statistics(name: str, request: StatisticsRequest) -> Action:
@@ -100,11 +110,7 @@ def publish_statistics(
             published_at=time.time(),
             member_count=result.member_count,
         )
-        puts = {
-            keys.build_key(keys.STATISTICS_RESULTS, name): encode_json(result),
-            keys.build_key(keys.STATISTICS_FINGERPRINTS, name): encode_json(fingerprints),
-        }
-        transaction = _plan_end(snapshot, published).merge(Transaction(puts=puts))
+        transaction = plan_publication(snapshot, StoredPublication(published, result, fingerprints))
         return Change(transaction, {"name": name, "member_count": result.member_count})
 
     ranges = (REQUEST_RANGE, build_contribution_range(name))

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from layerfair._support.serialization import decode_json
 from layerfair.errors import RequestError
 from layerfair.metadata import Range, Snapshot
-from layerfair.protocol.statistics import RequestState, StatisticsRequest
+from layerfair.protocol.statistics import RequestState, StatisticsRequest, StatisticsResult
 from layerfair.rounds import keys
 from layerfair.rounds.records import find_record, list_records
 from layerfair.storage.layout import ObjectReference
@@ -46,6 +46,15 @@ class Fingerprints:
     contributions: list[str]
     terms: dict[str, list[str]]
     """By column, as in `pooling.differencing`."""
+
+
+@dataclass(frozen=True)
+class StoredPublication:
+    """All records of a published result."""
+
+    request: StoredRequest
+    result: StatisticsResult
+    fingerprints: Fingerprints
 
 
 def get_request_key(name: str) -> str:

@@ -62,6 +62,8 @@ class HealthMonitor:
     _details: dict[ProblemCode, str] = field(default_factory=dict)
     _disk_latency_seconds: float = 0.0
     _free_disk_bytes: int = 0
+    _available_disk_bytes: int = 0
+    """Includes the spare files, which are deleted once their space is needed."""
     _directory_error: OSError | None = None
     _memory_bytes: int = field(default_factory=get_usable_memory_bytes)
     _metadata_bytes: int = 0
@@ -140,7 +142,7 @@ class HealthMonitor:
             has_unverified_shards=self.maintainer.has_unverified_shards,
             # Figures are rounded, since every peer must decode a report that has changed.
             memory_bytes=self._memory_bytes,
-            free_disk_bytes=_round_size(self._free_disk_bytes - self._free_disk_bytes % 2**20),
+            free_disk_bytes=_round_size(self._available_disk_bytes // 2**20 * 2**20),
             metadata_bytes=_round_size(self._metadata_bytes),
             disk_latency_seconds=round(self._disk_latency_seconds, 2),
             problems=self._list_problems(),
@@ -237,8 +239,10 @@ class HealthMonitor:
     def _write_disk_probe(self) -> float:
         """Wait for the spacing, then return the duration of one synced write, in seconds."""
         threading.Event().wait(_DISK_PROBE_SPACING_SECONDS)  # libfaketime breaks time.sleep.
+        spare_bytes = self.node.network.local.spare_files.count_bytes()
         started_at = time.monotonic()
         self._free_disk_bytes = self.node.network.local.get_free_bytes()
+        self._available_disk_bytes = self._free_disk_bytes + spare_bytes
         descriptor = os.open(self.node.scratch.root / "disk-probe", os.O_WRONLY | os.O_CREAT, 0o600)
         with open(descriptor, "wb", buffering=0) as file:
             file.write(_DISK_PROBE_CONTENT)

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field, replace
 from typing import Any
@@ -18,30 +18,27 @@ from layerfair.compute.row_objects import create_row_reference, get_row_encoding
 from layerfair.coordinator.fenced_term import read_checkpoint
 from layerfair.coordinator.retention import get_intent_check_seconds
 from layerfair.errors import RequestError, UnavailableError
-from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
-from layerfair.rounds.model_store import open_model_store
 from layerfair.rounds.models import (
     ModelRecord,
     list_model_names,
-    list_model_records,
-    read_all_models,
-    select_model,
 )
 from layerfair.rounds.records import (
     Checkpoint,
     LiveSettings,
-    OpenRound,
     Published,
     find_record,
     get_configured_settings,
-    get_record,
-    get_settings,
 )
-from layerfair.rounds.schemas import read_schema
-from layerfair.server.model_capacity import ModelLoad, check_capacity
+from layerfair.server.model_capacity import (
+    ModelLoad,
+    check_capacity,
+    get_loads,
+    list_eligible_ids,
+    read_load_records,
+)
 from layerfair.server.node import Node
-from layerfair.storage.catalog import OBJECT_PREFIX, Intent, declare_intent, list_objects
+from layerfair.storage.catalog import Intent, declare_intent
 from layerfair.storage.layout import ObjectReference, StoredModel, create_reference
 from layerfair.storage.reader import read_object
 from layerfair.storage.writer import create_memory_source, write_object
@@ -64,22 +61,6 @@ class NewModel:
     enrollments: Mapping[str, float] = field(default_factory=dict)
     """`list_enrollments` at that version, without the members whose history is to be dropped."""
     attachment_values: dict[str, bytes] = field(default_factory=dict)
-
-
-def _list_eligible_ids(snapshot: Snapshot, member_ids: Sequence[str] | None) -> set[str]:
-    enrolled_ids = set(models.list_enrollments(snapshot))
-    return enrolled_ids if member_ids is None else enrolled_ids.intersection(member_ids)
-
-
-async def _list_loads(node: Node, snapshot: Snapshot) -> list[ModelLoad]:
-    loads, member_ids = [], {r.name: r.member_ids for r in list_model_records(snapshot)}
-    for name in list_model_names(snapshot, includes_retired=False):
-        model = select_model(snapshot, name)
-        schema_version = get_record(model, keys.OPEN_ROUND, OpenRound).schema_version
-        schema = await read_schema(open_model_store(node.metadata, name), schema_version)
-        member_count = len(_list_eligible_ids(snapshot, member_ids.get(name)))
-        loads.append(ModelLoad(schema, member_count, get_settings(model).retained_versions))
-    return loads
 
 
 async def _copy_objects(
@@ -111,19 +92,15 @@ async def keep_first_outcome(node: Node, arguments: object, origin: Origin) -> A
 
 
 async def add_model(node: Node, new: NewModel, arguments: object, origin: Origin) -> None:
-    ranges = (*models.ADDITION_RANGES, keys.SEAL_ORDER, keys.build_range(OBJECT_PREFIX))
-    snapshot = await read_all_models(node.metadata, ranges, (keys.OPEN_ROUND, *keys.SETTINGS_KEYS))
+    snapshot = await read_load_records(node, keys.SEAL_ORDER)
     models.check_addition(snapshot, new.record)
     configured = get_configured_settings(snapshot)
     overrides = parse_overrides(configured, new.settings)
-    member_ids = _list_eligible_ids(snapshot, new.record.member_ids)
+    member_ids = list_eligible_ids(snapshot, new.record.member_ids)
     retained_count = LiveSettings(**configured.model_dump() | overrides).retained_versions
-    check_capacity(
-        node,
-        ModelLoad(new.schema, len(member_ids), retained_count),
-        await _list_loads(node, snapshot),
-        sum(reference.size for reference in list_objects(snapshot)),
-    )
+    others = await get_loads(node, snapshot)
+    added = ModelLoad(new.schema, len(member_ids), retained_count)
+    check_capacity(node, snapshot, "the model", added, others.values())
     checkpoint = Checkpoint()
     if new.history_source:
         checkpoint = await read_checkpoint(node.network, new.history_source)

@@ -61,6 +61,12 @@ class SpareFiles:
             claimed_path.unlink(missing_ok=True)
         return True
 
+    def count_bytes(self) -> int:
+        try:
+            return sum(size for _, size, _ in map(_parse_name, os.listdir(self.directory)))
+        except FileNotFoundError:
+            return 0
+
     def delete_surplus_files(self, reserved_bytes: int) -> None:
         """Delete some expired files, and all that exceed the free space beyond twice the reserve.
 

@@ -85,6 +85,9 @@ class StatisticsClient:
                 connection.read_no_content()
 
         self._transport.execute(f"POST {path}", attempt_publication, timeout=None)
+        from layerfair.admin.published_statistics import save_publication  # No member needs it.
+
+        save_publication(self._session, name)
         return self.fetch_result(name)
 
     def list_requests(self) -> list[StatisticsStatus]:

@@ -61,6 +61,7 @@ from layerfair.server.api.best_version import read_best_version
 from layerfair.server.api.downloads import send_model
 from layerfair.server.api.parsing import get_query_integer, parse_integer, read_json_object
 from layerfair.server.api.served_model import SERVED_MODELS, get_model_context
+from layerfair.server.model_capacity import check_new_members_fit, check_settings_fit
 from layerfair.server.model_context import ModelContext
 from layerfair.server.node import NODE
 from layerfair.tensors.model_file import describe_schema
@@ -160,9 +161,9 @@ async def get_live_settings(request: web.Request) -> web.Response:
 
 @routes.patch("/v1/admin/settings")
 async def patch_settings(request: web.Request) -> web.StreamResponse:
-    await _apply_model_action(
-        request, round_control.change_settings(await read_json_object(request))
-    )
+    action = round_control.change_settings(patch := await read_json_object(request))
+    await check_settings_fit(request.app[NODE], get_model_context(request).name, patch)
+    await _apply_model_action(request, action)
     return await get_live_settings(request)
 
 
@@ -213,6 +214,7 @@ async def list_members(request: web.Request) -> web.Response:
 async def add_members(request: web.Request) -> web.Response:
     members = (await read_document(request, documents.Enrollment)).members
     credential_hashes = index_by_member((item.member_id, item.credential_hash) for item in members)
+    await check_new_members_fit(request.app[NODE], credential_hashes)
     return await apply_shared_action(request, enrollment.add_members(credential_hashes))
 
 

@@ -31,6 +31,7 @@ from layerfair.server.api.access import get_origin
 from layerfair.server.api.admin import apply_release_action, parse_token, read_versions
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, MAX_MEMBER_LIST_BYTES, parse_integer
 from layerfair.server.api.served_model import SERVED_MODELS, get_model_context
+from layerfair.server.model_capacity import check_schema_fits
 from layerfair.server.model_context import ModelContext
 from layerfair.server.node import NODE
 from layerfair.server.spool import Spool
@@ -128,6 +129,7 @@ async def _store_model(
         schema = await asyncio.to_thread(import_replacement, upload_path, path, options, previous)
     except ValueError as error:
         raise RequestError("invalid_request", f"cannot use the model file: {error}") from None
+    await check_schema_fits(context.node, context.name, schema)
     upload_digest, digest = await asyncio.gather(
         *(asyncio.to_thread(compute_file_digest, file) for file in (upload_path, path))
     )

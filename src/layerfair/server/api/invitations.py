@@ -20,6 +20,7 @@ from layerfair.rounds.records import list_records
 from layerfair.server.api import admin_documents as documents
 from layerfair.server.api.access import confirm_caller, parse_authorization
 from layerfair.server.api.admin import apply_shared_action, index_by_member, read_document
+from layerfair.server.model_capacity import check_new_members_fit
 from layerfair.server.node import NODE
 
 # Audited actions conflict with each other, so n concurrent ones would need n² / 2 attempts.
@@ -54,6 +55,7 @@ async def invite_members(request: web.Request) -> web.Response:
 async def approve_members(request: web.Request) -> web.Response:
     members = (await read_document(request, documents.Enrollment)).members
     credential_hashes = index_by_member((item.member_id, item.credential_hash) for item in members)
+    await check_new_members_fit(request.app[NODE], credential_hashes)
     return await apply_shared_action(request, invitations.approve_members(credential_hashes))
 
 

@@ -35,6 +35,7 @@ from layerfair.server.api.parsing import (
 )
 from layerfair.server.api.served_model import SERVED_MODELS
 from layerfair.server.model_addition import NewModel, add_model, keep_first_outcome
+from layerfair.server.model_capacity import check_eligible_members_fit
 from layerfair.server.node import NODE
 from layerfair.storage.reader import read_object
 from layerfair.tensors.model_file import import_weights, map_weights
@@ -189,6 +190,7 @@ async def put_eligible_members(request: web.Request) -> web.Response:
     document = parse_json_object("the body", await read_body(request, MAX_MEMBER_LIST_BYTES))
     body = parse_settings(documents.EligibleMembers, document, "invalid body")
     name = check_model_name(request.match_info["name"])
+    await check_eligible_members_fit(request.app[NODE], name, body.member_ids)
     return await _apply_action(request, models.set_eligible_members(name, body.member_ids))
 
 

@@ -637,6 +637,11 @@ _STATISTICS_OPERATIONS = (
         _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID],
     ),
     Operation(
+        "GET /v1/admin/statistics/{statistics_name}/publication", "getPublication",
+        "administrator", "Get the records with which a restore repeats a publication",
+        {200: _as_json({"type": "object"})}, ["not_found", "conflict"],
+    ),
+    Operation(
         "POST /v1/admin/statistics/{statistics_name}/publish", "publishStatistics",
         "administrator", "Pool the contributions, unless the result is published",
         _NO_CONTENT, ["not_found", "conflict"],

@@ -4,6 +4,7 @@ from aiohttp import web
 
 from layerfair.admin_actions.audit import apply_action
 from layerfair.admin_actions.statistics import cancel_statistics, request_statistics
+from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot
 from layerfair.protocol.evaluation import SAVED_HEADER
 from layerfair.protocol.statistics import (
@@ -108,3 +109,20 @@ async def publish_request(request: web.Request) -> web.Response:
     columns = request.query.getall("allow_extreme", ())
     await publish_result(request.app[NODE], _get_name(request), parse_origin(request), columns)
     return web.Response(status=204)
+
+
+@routes.get("/v1/admin/statistics/{statistics_name}/publication")
+async def get_publication(request: web.Request) -> web.Response:
+    """Return a `StoredPublication`. Its fingerprints can be megabytes, so they are not decoded."""
+    name = _get_name(request)
+    field_keys = {
+        b"request": get_request_key(name),
+        b"result": keys.build_key(keys.STATISTICS_RESULTS, name),
+        b"fingerprints": keys.build_key(keys.STATISTICS_FINGERPRINTS, name),
+    }
+    snapshot = await request.app[NODE].metadata.read(*field_keys.values())
+    if (state := get_request(snapshot, name).state) != "published":
+        raise RequestError("conflict", f"statistics {name!r} are {state}")
+    entries = {field: snapshot.get(key) for field, key in field_keys.items()}
+    fields = (b'"%s":%s' % (field, entry.value) for field, entry in entries.items() if entry)
+    return web.json_response(body=b"{%s}" % b",".join(fields))
