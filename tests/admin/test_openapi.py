@@ -139,6 +139,7 @@ def call_statistics_and_invitation_routes(admin, members):
     for member in members:
         member.send_json("PUT", "/v1/statistics/kept/contribution?number=1", contribution)
     admin.request("POST", "/v1/admin/statistics/kept/publish")
+    admin.request("GET", "/v1/admin/statistics/kept/publication")
     admin.request("DELETE", "/v1/admin/statistics/cancelled")
     for path in ("statistics", "statistics/kept"):
         members[0].request("GET", f"/v1/{path}")

@@ -185,13 +185,13 @@ def test_restores_repeat_later_publications(tmp_path):
         for seed in range(4):
             contribute(kits[seed], "later", seed)
         results = {name: admin.publish_result(name) for name in ("open", "later")}
-        path = "/v1/admin/statistics/open/publication"
-        assert RawApi(kits[0]).request("GET", path).status == 403
     for name in ("first", "second"):
         restored = restore_cluster(source, tmp_path / "backup", tmp_path / name, server_count=1)
         with restored, StatisticsClient(restored.admin_kit) as admin:
             assert {key: admin.fetch_result(key) for key in results} == results
             with pytest.raises(ApiError, match="would disclose the values of fewer than 3"):
                 admin.publish_result("other")
+            member = RawApi(restored.member_kits["member-001"])
+            assert member.request("GET", "/v1/admin/statistics/open/publication").status == 403
         shutil.rmtree(source.directory)
         source = restored
