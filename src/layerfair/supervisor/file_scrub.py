@@ -6,7 +6,7 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from layerfair._support.device_reads import DAMAGE_ERRORS, read_from_device
+from layerfair._support.device_reads import DAMAGE_ERRORS, DeviceReader, read_from_device
 from layerfair._support.files import replace_file, sync_path
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
@@ -28,6 +28,14 @@ logger = logging.getLogger(__name__)
 
 def _read_whole_file(path: Path) -> bytes:
     return read_from_device(path, 0, path.stat().st_size)
+
+
+def _read_written_part(path: Path) -> bytes:
+    """Stop at the first chunk of zeros, since etcd preallocates 64 MB for each log segment."""
+    reader, chunks = DeviceReader(), list[bytes]()
+    while not chunks or chunks[-1].count(0) < len(chunks[-1]):
+        chunks.append(bytes(reader.read_range(path, len(chunks) * _CHUNK_BYTES, _CHUNK_BYTES)))
+    return b"".join(chunks)
 
 
 def _matches_page_cache(path: Path) -> bool:
@@ -114,8 +122,10 @@ async def find_damaged_file(config: ServerConfig, log_index: int) -> str | None:
     directory = get_etcd_directory(config)
     database_path = get_database_path(config)
     try:
-        last_index = (await read_log_end(directory, _read_whole_file)).last_index
-        if last_index < log_index:
+        for read_file in (_read_written_part, _read_whole_file):  # A record may contain zeros.
+            if (last_index := (await read_log_end(directory, read_file)).last_index) >= log_index:
+                break
+        else:
             return f"the Raft log is damaged after entry {last_index} of {log_index}"
         is_snapshot_loaded = (read_disk_version(config) or (3, 4)) < (3, 7)
         # etcd does not create a snapshot file atomically, so the newest may be incomplete.
