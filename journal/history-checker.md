@@ -321,6 +321,7 @@ at least half of the time.
 | `partition`*, `one_way_partition`*, `partial_partition`* | A minority is cut off; loses packets or connections in one direction; or two servers lose only their link. |
 | `long_partition`* | f servers are cut off for 65 s. Five seconds after their return, f others are killed. |
 | `dropped_PORT`*, `dropped_all_ports`* | The open connections between servers on one internal port, or on all five, are silently dropped. New ones work. |
+| `lost_dns_names`*, `dns_outage`* | The servers have DNS names. A minority is killed, and for at least 10 s the others' lookups of its names, or of all names, time out. |
 | `etcd_quota` | Old revisions fill etcd's database up to a quota of 32 MiB, sometimes while a minority is down. |
 | `link_bypassing_coordinator`* | Two servers lose their link, while the coordinator reaches both. |
 | `deposed_etcd_leader`* | etcd's peer traffic is delayed and its leader paused. It wakes to old acknowledgements, and must not return an overwritten value. |

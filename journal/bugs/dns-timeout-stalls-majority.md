@@ -7,5 +7,5 @@
   a lookup fails or takes over 0.1 s. The same case then had 110 rounds in 120 s, and a longest stall of 2 s.
 - **Rejected:** A larger `UV_THREADPOOL_SIZE` also helped, but not against an outage of all names. A resolver for each
   aiohttp connector would miss the streams, the probes and any new connector.
-- **Limit:** A process that starts during a DNS outage has no last address.
+- **Limit:** A server that starts during a DNS outage has no last address. Its processes [share theirs](dns-outage-stops-workers.md).
 - **Test:** `tests/processes/test_event_loop.py`.

@@ -23,7 +23,7 @@ from faults.diagnosis import print_diagnosis, print_diagnosis_on_error
 from faults.model_checks import check_models, list_stalls, load_histories
 from faults.named_models import train_named_models
 from faults.scenarios import PROGRESS_TIMEOUT_SECONDS, Trial, list_scenarios
-from faults.silent_faults import QUOTA_BYTES, QUOTA_KIND
+from faults.silent_faults import DNS_SCENARIOS, QUOTA_BYTES, QUOTA_KIND
 from faults.summary import RESULT_FILE_NAME, format_summary
 from faults.testbed import assert_compact_rounds, get_name, start_testbed
 from faults.topology_scenarios import MAX_WAIT_SECONDS, TOPOLOGY_SCENARIOS
@@ -141,6 +141,7 @@ def run_campaign(arguments):
         arguments.in_namespaces,
         training_count,
         {"etcd_quota_bytes": QUOTA_BYTES} if has_quota else {},
+        use_names=not DNS_SCENARIOS.keys().isdisjoint(arguments.kinds or DNS_SCENARIOS),
     ) as testbed:
         *kits, _ = testbed.cluster.member_kits.values()  # Scenarios rotate the last credential.
         create_workload = TrainingWorkload

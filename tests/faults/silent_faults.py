@@ -14,6 +14,7 @@ from layerfair.config import PORT_NAMES
 
 LONG_PARTITION_SECONDS = 65
 """TCP's next retransmission is then about 40 s away."""
+_DNS_TIMEOUT_SECONDS = 10  # glibc makes two attempts of 5 s.
 QUOTA_KIND, QUOTA_BYTES = "etcd_quota", 32 * 2**20
 _FILLER_KEY = {"key": b64encode(b"cluster/filler").decode()}
 
@@ -76,10 +77,26 @@ def exceed_quota(trial):
         trial.expect_progress()
 
 
+def lose_servers_with_names(includes_all_names, trial):
+    """Kill a minority while the lookups of its names, or of all servers' names, time out."""
+    testbed, lost = trial.testbed, trial.choose_servers(trial.testbed.minority_count)
+    names = [s.config.address.host for s in (testbed.servers if includes_all_names else lost)]
+    with ExitStack() as kills, testbed.name_server.drop_queries(names):
+        kills.enter_context(trial.inject_faults(injectors.inject_kill, lost))
+        time.sleep(_DNS_TIMEOUT_SECONDS)
+        trial.expect_progress()
+        assert testbed.name_server.dropped_query_count
+
+
+DNS_SCENARIOS = {
+    "lost_dns_names": partial(lose_servers_with_names, False),
+    "dns_outage": partial(lose_servers_with_names, True),
+}
 _INTERNAL_PORT_NAMES = [name for name in PORT_NAMES if name != "api_port"]
 SILENT_NETWORK_SCENARIOS = {
     f"dropped_{name}": partial(drop_open_connections, [name]) for name in _INTERNAL_PORT_NAMES
 } | {
     "dropped_all_ports": partial(drop_open_connections, _INTERNAL_PORT_NAMES),
     "long_partition": rely_on_reconnected_servers,
+    **DNS_SCENARIOS,
 }

@@ -35,6 +35,7 @@ INPUT_KINDS = ["mismatched_configuration", "extreme_majority", "credential_rotat
             3, 14, ["dropped_all_ports", "etcd_quota"], id="dropped_connections_and_quota"
         ),
         pytest.param(3, 15, ["long_partition"], id="long_partition"),
+        pytest.param(3, 16, ["lost_dns_names", "dns_outage"], id="dns_timeouts"),
     ],
 )
 def test_promises_hold_during_faults(tmp_path, server_count, seed, kinds):

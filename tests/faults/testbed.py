@@ -19,6 +19,7 @@ import tomlkit
 import urllib3
 from faults import namespaces
 from faults.diagnosis import print_diagnosis_on_error
+from faults.name_server import NameServer, get_server_name
 from support.cluster import start_cluster, wait_until
 
 from layerfair.cluster.local import LocalCluster
@@ -77,6 +78,7 @@ class Testbed:
     cluster: LocalCluster
     networks: dict = field(default_factory=dict)
     disks: dict = field(default_factory=dict)
+    name_server: NameServer | None = None
     exported_digests: list = field(default_factory=list)  # (version, SHA-256 of the content)
     failed_responses: deque = field(default_factory=partial(deque, maxlen=5))
 
@@ -193,13 +195,21 @@ def get_name(server):
 
 @contextmanager
 def start_testbed(
-    directory, server_count, parameter_count, use_namespaces, training_count=0, settings=None
+    directory,
+    server_count,
+    parameter_count,
+    use_namespaces,
+    training_count=0,
+    settings=None,
+    use_names=False,
 ):
     settings = {"rounds": ROUND_SETTINGS, "limits": LIMITS} | (settings or {})
     weights = create_weights(parameter_count)
     member_count = max(2 * server_count, server_count + 6) + training_count + 1
     if use_namespaces:
-        testbed = _provision_in_namespaces(directory, weights, server_count, member_count, settings)
+        testbed = _provision_in_namespaces(
+            directory, weights, server_count, member_count, settings, use_names
+        )
     else:
         cluster = start_cluster(
             directory / "cluster", weights, server_count, member_count, **settings
@@ -213,11 +223,12 @@ def start_testbed(
         shutil.rmtree(directory / "copies", ignore_errors=True)
 
 
-def _provision_in_namespaces(directory, weights, server_count, member_count, settings):
+def _provision_in_namespaces(directory, weights, server_count, member_count, settings, use_names):
     write_model(weights, directory / "initial.safetensors")
+    get_host = get_server_name if use_names else namespaces.get_server_address
     plan = DeploymentPlan(
         directory / "initial.safetensors",
-        parse_addresses([namespaces.get_server_address(index) for index in range(server_count)]),
+        parse_addresses([get_host(index) for index in range(server_count)]),
         generate_member_ids(member_count),
         {"cpu_count": 2} | settings,
     )
@@ -230,6 +241,8 @@ def _provision_in_namespaces(directory, weights, server_count, member_count, set
         path.write_text(tomlkit.dumps(document))
     testbed = Testbed(directory, LocalCluster(deployment, [], is_new=True))
     namespaces.create_bridge()
+    if use_names:
+        testbed.name_server = NameServer(directory, server_count)
     for index, server in enumerate(testbed.servers):
         testbed.disks[server] = disks[index]
         testbed.networks[server] = namespaces.Network(directory, index)

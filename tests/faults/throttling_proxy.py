@@ -60,7 +60,10 @@ def inject_throttling_proxy(testbed, throttled_server):
         for target in testbed.servers:
             if target is not source and throttled_server in (source, target):
                 for name in _PORT_NAMES:
-                    endpoint = target.config.address.host, getattr(target.config.address, name)
+                    endpoint = (
+                        testbed.networks[target].address,
+                        getattr(target.config.address, name),
+                    )
                     listening = proxy.listen(endpoint, target is throttled_server)
                     ports[endpoint] = asyncio.run_coroutine_threadsafe(listening, loop).result()
         network.redirect_connections(ports)

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import threading
 from collections import Counter
+from functools import partial
 from types import SimpleNamespace
 
 import aiohttp
@@ -33,8 +34,9 @@ def name_server(monkeypatch):
     is_finished.set()
 
 
-def run_in_server_loop(coroutine):
-    return uvloop.run(asyncio.wait_for(coroutine, 30), loop_factory=ServerEventLoop)
+def run_in_server_loop(coroutine, address_directory=None):
+    create_loop = partial(ServerEventLoop, address_directory)
+    return uvloop.run(asyncio.wait_for(coroutine, 30), loop_factory=create_loop)
 
 
 async def resolve_address(host):
@@ -81,3 +83,10 @@ def test_last_address_outlasts_an_outage_but_not_a_change(name_server):
         assert await resolve_address("server.test") == ("127.0.0.2", 80)
 
     run_in_server_loop(follow_name())
+
+
+def test_first_lookup_during_an_outage_uses_the_address_of_another_process(name_server, tmp_path):
+    name_server.addresses["server.test"] = ["127.0.0.2"]
+    run_in_server_loop(resolve_address("server.test"), tmp_path)
+    name_server.silent_names.add("server.test")
+    assert run_in_server_loop(resolve_address("server.test"), tmp_path) == ("127.0.0.2", 80)

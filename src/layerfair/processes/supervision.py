@@ -20,7 +20,7 @@ from layerfair._support.channel import Channel
 from layerfair._support.concurrency import get_first_result
 from layerfair._support.watchdog import Watchdog, count_ticks
 from layerfair.config import ServerConfig
-from layerfair.processes.event_loop import ServerEventLoop
+from layerfair.processes.event_loop import create_server_loop
 from layerfair.processes.startup import (
     get_process_context,
     initialize_child_process,
@@ -47,7 +47,7 @@ def _run_worker(
     initialize_child_process(config)
     with suppress(ConnectionError):  # The parent has exited.
         main = get_first_result([serve(Channel(connection)), count_ticks(ticks)])
-        uvloop.run(main, loop_factory=ServerEventLoop)
+        uvloop.run(main, loop_factory=create_server_loop)
 
 
 def _list_fork_servers() -> list[psutil.Process]:

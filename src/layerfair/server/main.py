@@ -17,7 +17,7 @@ from layerfair.archive.index import prepare_index
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 from layerfair.processes import initialize_process
-from layerfair.processes.event_loop import ServerEventLoop
+from layerfair.processes.event_loop import create_server_loop
 from layerfair.rpc import PeerTable
 from layerfair.server.forwarding import forward_requests, read_saved_move, wait_for_activation
 from layerfair.server.heartbeats import list_machines
@@ -37,7 +37,7 @@ def run_server(config: ServerConfig, ticks: ctypes.c_int64) -> None:
     """Run the control process. `ticks` shows its progress to the parent."""
     initialize_process(config)
     with suppress(asyncio.CancelledError):
-        uvloop.run(_serve(config, ticks), loop_factory=ServerEventLoop)
+        uvloop.run(_serve(config, ticks), loop_factory=create_server_loop)
 
 
 async def lock_data_directory(config: ServerConfig) -> None:
