@@ -60,6 +60,7 @@ from layerfair.server.api.request_counters import (
     count_requests,
 )
 from layerfair.server.api.served_model import SERVED_MODELS, ServedModels
+from layerfair.server.api.transfer_memory import TRANSFER_MEMORY, TransferMemory
 from layerfair.server.listener import start_listener
 from layerfair.server.metadata_forwarding import forward_metadata_requests
 from layerfair.server.model_context import ModelContext, open_model_context
@@ -106,6 +107,7 @@ class SharedMemory:
     """What the HTTP workers of one server share. It outlives each of them."""
 
     def __init__(self, worker_count: int) -> None:
+        self.worker_count = worker_count
         self.counters = allocate_counters(worker_count)
         self.buckets = allocate_buckets()
 
@@ -132,6 +134,7 @@ def create_api_application(
     application[MEMBER_CONNECTIONS] = MemberConnections(node)
     application[COUNTERS] = RequestCounters(memory.counters, worker_index)
     application[LIMITER] = MemberLimiter(node.config.limits, memory.buckets, node.scratch.root)
+    application[TRANSFER_MEMORY] = TransferMemory(memory.worker_count)
     application.on_response_prepare.extend(
         [close_unauthenticated, confirm_admin_response, admin_moves.add_server_urls]
     )

@@ -12,7 +12,7 @@ from layerfair.errors import RequestError
 from layerfair.protocol.attachments import MAX_ATTACHMENT_BYTES
 from layerfair.protocol.evaluation import SAVED_HEADER
 from layerfair.rounds import keys
-from layerfair.server.api.access import get_origin
+from layerfair.server.api.access import get_origin, reserve_transfer
 from layerfair.server.api.admin import parse_token
 from layerfair.server.api.conditional import get_byte_range
 from layerfair.server.api.large_bodies import write_blocks
@@ -33,15 +33,18 @@ async def list_attachments(request: web.Request) -> web.Response:
 @routes.get("/v1/attachments/{digest}")
 async def get_attachment(request: web.Request) -> web.StreamResponse:
     digest = parse_token("digest", request.match_info["digest"])
-    content = await _read_content(request, digest)
+    content = body = await _read_content(request, digest)
     headers = {"Content-Type": "application/octet-stream", "ETag": f'"{digest}"'}
     if (byte_range := get_byte_range(request, digest, len(content))) is None:
-        return await write_blocks(request, web.StreamResponse(headers=headers), content)
-    if not byte_range:
+        response = web.StreamResponse(headers=headers)
+    elif not byte_range:
         raise RequestError("invalid_range", f"the range is outside the {len(content)} bytes")
-    headers["Content-Range"] = f"bytes {byte_range[0]}-{byte_range[-1]}/{len(content)}"
-    response = web.StreamResponse(status=206, headers=headers)
-    return await write_blocks(request, response, content[byte_range.start : byte_range.stop])
+    else:
+        headers["Content-Range"] = f"bytes {byte_range[0]}-{byte_range[-1]}/{len(content)}"
+        response = web.StreamResponse(status=206, headers=headers)
+        body = content[byte_range.start : byte_range.stop]
+    with reserve_transfer(request, len(body)):
+        return await write_blocks(request, response, body)
 
 
 async def _read_content(request: web.Request, digest: str) -> memoryview:

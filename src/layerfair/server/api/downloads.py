@@ -27,7 +27,7 @@ from layerfair.rounds.served_versions import (
     read_selection_inputs,
     select_version,
 )
-from layerfair.server.api.access import CALLER, get_origin
+from layerfair.server.api.access import CALLER, get_origin, reserve_transfer
 from layerfair.server.api.conditional import get_byte_range, is_not_modified, satisfies_if_match
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer, parse_seconds
 from layerfair.server.api.problems import create_problem
@@ -215,10 +215,13 @@ async def _send_representation(
     response = web.StreamResponse(status=206 if byte_range else 200, headers=headers)
     start, stop = (byte_range.start, byte_range.stop) if byte_range else (0, body.size)
     response.content_length = stop - start
-    for file in () if request.method == "HEAD" else body.files:
-        size = file.reference.size
-        await _send_file(request, response, file, range(max(0, start), min(size, stop)))
-        start, stop = start - size, stop - size
+    if request.method == "HEAD":
+        return response
+    with reserve_transfer(request, stop - start):
+        for file in body.files:
+            size = file.reference.size
+            await _send_file(request, response, file, range(max(0, start), min(size, stop)))
+            start, stop = start - size, stop - size
     return response
 
 

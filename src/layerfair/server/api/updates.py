@@ -18,7 +18,7 @@ from layerfair.rounds.members import confirm_member
 from layerfair.rounds.records import OpenRound, get_record
 from layerfair.rounds.refusals import Refusal, RefusedUpload
 from layerfair.server.admission import Submission, check_admissible, match_duplicate
-from layerfair.server.api.access import CALLER, get_member_id, parse_authorization
+from layerfair.server.api.access import CALLER, get_member_id, parse_authorization, reserve_transfer
 from layerfair.server.api.parsing import (
     parse_evaluation,
     parse_integer,
@@ -97,21 +97,24 @@ async def put_update(request: web.Request) -> web.Response:
     if outcome is None:
         await ensure_disk_space(context.node, size)
 
-    async with open_spool(directory, path, request.content, extent) as spool:
-        spool.connection = request.get_extra_info("socket")
-        file = await open_update_file(context.schema, spool)
-        stream = UpdateStream(submission, spool, file, request.app[INGEST_SLOTS])
-        if outcome is None:
-            receipt = await ingest_update(
-                context, submission, snapshot, spool, stream, extent.offset > 0
-            )
-        else:
-            digest = await stream.process_batches(context)
-            # Receiving the body may have taken minutes, in which the receipt can have changed.
-            outcome = await context.lookup.find_outcome(member_id, submission.update_id) or outcome
-            receipt = match_duplicate(outcome, digest)
-        if path:
-            record_finished_upload(context.node.scratch, path, submission.update_id)
+    with reserve_transfer(request, size):
+        async with open_spool(directory, path, request.content, extent) as spool:
+            spool.connection = request.get_extra_info("socket")
+            file = await open_update_file(context.schema, spool)
+            stream = UpdateStream(submission, spool, file, request.app[INGEST_SLOTS])
+            if outcome is None:
+                receipt = await ingest_update(
+                    context, submission, snapshot, spool, stream, extent.offset > 0
+                )
+            else:
+                digest = await stream.process_batches(context)
+                # Receiving the body may have taken minutes, in which the receipt can have changed.
+                outcome = (
+                    await context.lookup.find_outcome(member_id, submission.update_id) or outcome
+                )
+                receipt = match_duplicate(outcome, digest)
+            if path:
+                record_finished_upload(context.node.scratch, path, submission.update_id)
     return web.json_response(vars(receipt))
 
 
