@@ -30,7 +30,7 @@ async def stage(tmp_path, monkeypatch):
     async def send_parts(request):
         await (response := web.StreamResponse()).prepare(request)
         for _ in range(stage.sent_count):
-            await response.write(PART)
+            await response.write(stage.part)
             await asyncio.sleep(2 * TIMEOUT_SECONDS / PART_COUNT)
         if stage.sent_count < PART_COUNT:
             await has_ended.wait()
@@ -41,7 +41,7 @@ async def stage(tmp_path, monkeypatch):
     listener = await start_listener(application, address.host, address.control_port, tls)
     client = PeerClient(config, table, "control_port")
     job = driver.RoundJob(client, SimpleNamespace(), (0,), (0,), JobEpoch(1, 1))
-    stage = SimpleNamespace(run=lambda: job.run_stage(IDENTITY_PATH, None))
+    stage = SimpleNamespace(run=lambda: job.run_stage(IDENTITY_PATH, None), part=PART)
     yield stage
     has_ended.set()
     await client.close()
@@ -58,5 +58,11 @@ async def test_response_that_keeps_arriving_may_exceed_the_timeout(stage):
 
 async def test_response_that_stops_fails_its_stage(stage):
     stage.sent_count = 3
+    with pytest.raises(driver.StageError, match="stalled"):
+        await stage.run()
+
+
+async def test_response_that_trickles_fails_its_stage(stage):
+    stage.sent_count, stage.part = PART_COUNT, bytes(1)
     with pytest.raises(driver.StageError, match="stalled"):
         await stage.run()

@@ -12,6 +12,8 @@ from layerfair.rpc import HedgeTimeoutError, PeerTable
 from layerfair.rpc.client import ResponseProgress
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
 
+_MIN_RESPONSE_BYTES_PER_SECOND = 16_000
+
 
 def _build_stage_id(epoch: JobEpoch, path: str) -> str:
     return f"{epoch.term_revision}.{epoch.job_number}{path}"
@@ -46,17 +48,19 @@ async def detect_lost_stage(
     progress: ResponseProgress,
     timeout: float,
 ) -> NoReturn:
-    """Raise once the server has neither listed the stage nor sent a byte for `timeout` seconds.
+    """Raise once the server has not listed the stage for `timeout` seconds, net of its response.
 
-    Its request or response is then on a stalled connection. Counting wake-ups omits the time during
-    which this process does not run.
+    Each received byte subtracts its time at `_MIN_RESPONSE_BYTES_PER_SECOND`, so a connection that
+    trickles counts as stalled too. Counting wake-ups omits the time during which this process does
+    not run.
     """
     stage_id, unlisted_seconds = _build_stage_id(epoch, path), 0.0
     while unlisted_seconds < timeout:
         byte_count = progress.count_received_bytes()
         await asyncio.sleep(HEARTBEAT_SECONDS)
-        is_listed = stage_id in table.get_health(server_index).running_stage_ids
-        is_active = is_listed or progress.count_received_bytes() > byte_count
-        unlisted_seconds = 0.0 if is_active else unlisted_seconds + HEARTBEAT_SECONDS
+        new_byte_count = progress.count_received_bytes() - byte_count
+        unlisted_seconds += HEARTBEAT_SECONDS - new_byte_count / _MIN_RESPONSE_BYTES_PER_SECOND
+        if unlisted_seconds < 0 or stage_id in table.get_health(server_index).running_stage_ids:
+            unlisted_seconds = 0.0
     message = f"the connection to server-{server_index + 1} stalled for {timeout:g} s"
     raise HedgeTimeoutError(server_index, message, body=str(server_index))
