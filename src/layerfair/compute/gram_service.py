@@ -115,6 +115,8 @@ class GramService:
         partials = state.select_pass(request.pass_number)
         if request.is_closed:
             state.copies.cancel_updates()  # They would delay the publication.
+        else:
+            self._pool.has_low_priority = True
         reduction = asyncio.create_task(self._reduce_batches(state, request, partials))
         # After a failure, no reduce stage may come to retrieve the exception.
         reduction.add_done_callback(lambda task: task.cancelled() or task.exception())

@@ -6,7 +6,7 @@ import traceback
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractContextManager, ExitStack
 from dataclasses import dataclass, field
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from types import ModuleType
 from typing import Any, Concatenate, NoReturn, ParamSpec, TypeVar
 
@@ -37,6 +37,7 @@ from layerfair.tls.contexts import reload_certificates
 P = ParamSpec("P")
 T = TypeVar("T")
 # Acknowledgements and etcd take precedence over Gram rows that are computed while a round is open.
+# A process cannot regain its priority, so the workers of rounds without such rows keep theirs.
 _NICE_INCREMENT = 5
 _RETENTION_SECONDS = 2.0
 
@@ -100,7 +101,6 @@ async def _serve_tasks(
     config: ServerConfig, schema: ModelSchema, table: PeerTable, model_name: str, parent: Channel
 ) -> None:
     """Run in a worker process: answer each call with its (result, exception)."""
-    os.nice(_NICE_INCREMENT)
     layout = get_tile_layout(schema, table.server_count)
     network = open_shard_network(config, table)
     kernels = load_kernels(schema, config.data_directory)
@@ -140,6 +140,7 @@ class WorkerPool:
         self.worker_count = worker_count
         # More tasks than workers even out their different speeds.
         self.task_count = 2 * worker_count
+        self.has_low_priority = False
         self._schema = schema
         self.has_started = asyncio.Event()
         self._ready_count = 0
@@ -165,7 +166,8 @@ class WorkerPool:
         **kwargs: P.kwargs,
     ) -> T:
         outcome: asyncio.Future[T] = asyncio.Future()
-        self._calls.put_nowait((partial(_call_task, task, args, kwargs), outcome))
+        call = partial(_call_task, task, args, kwargs, self.has_low_priority)
+        self._calls.put_nowait((call, outcome))
         return await outcome
 
     async def _send_calls(self, worker: Channel) -> NoReturn:
@@ -185,9 +187,20 @@ class WorkerPool:
                 outcome.set_exception(UnavailableError("no compute worker runs"))
 
 
+@cache
+def _lower_priority_once() -> None:
+    os.nice(_NICE_INCREMENT)
+
+
 def _call_task(
-    task: Callable[..., Awaitable[T]], args: tuple[Any, ...], kwargs: dict[str, Any], worker: Worker
+    task: Callable[..., Awaitable[T]],
+    args: tuple[Any, ...],
+    kwargs: dict[str, Any],
+    has_low_priority: bool,
+    worker: Worker,
 ) -> Awaitable[T]:
+    if has_low_priority:
+        _lower_priority_once()
     return task(worker, *args, **kwargs)
 
 
