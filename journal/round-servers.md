@@ -12,7 +12,7 @@ From 120 s before its earliest close until its publication, a round with over 25
 
 | Server | Computes | Builds the model |
 |---|---|---|
-| Its CPU or disk has become slow, and it still holds nearly all of its shards | Yes, until a stage exceeds its hedge time | No |
+| Its CPU, disk or workers have become slow or stalled, and it still holds nearly all of its shards | Yes, until a stage fails or [a takeover would have ended](bugs/disk-stall-drops-round-server.md) | No |
 | It has returned | No, unless a majority needs it | Yes, so that it serves the version at once |
 | It is in the round, and has just repaired its shards | Yes, from the next pass | Yes |
 | It has any other defect | No | No |

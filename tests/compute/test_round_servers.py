@@ -19,6 +19,13 @@ SCHEMA = build_schema({"layer.weight": np.zeros(5_000_000, np.float32)})
 ROW_ID = create_row_reference("update", SCHEMA, "int4").object_id
 ALL_INDEXES, OTHER_INDEXES = (0, 1, 2, 3, 4), (0, 1, 2, 3)
 LARGE_ROW_COUNT = 600
+STALLED_DISK = {"problems": (ServerProblem(code="disk_failing", detail=""),)}
+STALLED_WORKERS = {"has_stalled_workers": True}
+SLOW_FIELDS = [
+    *({"slow_resources": (resource,)} for resource in ("cpu", "timer", "disk")),
+    STALLED_DISK,
+    STALLED_WORKERS,
+]
 
 
 class Coordinator:
@@ -107,10 +114,24 @@ async def test_returned_server_computes_at_once_if_a_majority_needs_it():
     assert (await coordinator.run_pass()).owner_indexes == (0, 1, 4)
 
 
-@pytest.mark.parametrize("resource", ["cpu", "timer", "disk"])
-async def test_slow_server_finishes_a_large_round_until_a_stage_fails(resource):
+@pytest.mark.parametrize("fields", SLOW_FIELDS)
+async def test_slow_server_delays_a_closed_round_for_at_most_a_takeover(fields):
+    """The solve has no hedge time. Taking over these 300 MB counts as 2 s."""
+    job = await (coordinator := Coordinator()).run_pass()
+    coordinator.round_servers.record_delay(coordinator.get_roles(), 1000)
+    coordinator.set_health(4, **fields)
+    coordinator.round_servers.record_delay(coordinator.get_roles(), 1.5)
+    assert job.list_ineligible() == []
+    coordinator.round_servers.record_delay(coordinator.get_roles(), 1.5)
+    assert job.list_ineligible() == [4]
+    coordinator.set_health(4)
+    assert job.list_ineligible() == []
+
+
+@pytest.mark.parametrize("fields", SLOW_FIELDS)
+async def test_slow_server_finishes_a_large_round_until_a_stage_fails(fields):
     running_job = await (coordinator := Coordinator()).run_pass()
-    coordinator.set_health(4, slow_resources=(resource,))
+    coordinator.set_health(4, **fields)
     assert running_job.list_ineligible() == []
     job = await coordinator.run_pass()
     assert (job.owner_indexes, job.list_assemblers()) == (ALL_INDEXES, OTHER_INDEXES)
@@ -125,8 +146,9 @@ async def test_slow_server_finishes_a_large_round_until_a_stage_fails(resource):
         (10, {}),
         (LARGE_ROW_COUNT, {"is_complete": False}),
         (LARGE_ROW_COUNT, {"slow_indexes": OTHER_INDEXES}),
-        (LARGE_ROW_COUNT, {"has_stalled_workers": True}),
-        (LARGE_ROW_COUNT, {"problems": (ServerProblem(code="disk_failing", detail=""),)}),
+        (LARGE_ROW_COUNT, {"blocked_indexes": OTHER_INDEXES}),
+        (10, STALLED_WORKERS),
+        (10, STALLED_DISK),
     ],
 )
 async def test_slow_server_is_omitted_from_a_small_round_or_with_another_defect(row_count, fields):

@@ -1,5 +1,7 @@
 """Which role is transferred when reads from etcd are slow, and no probe finds the cause."""
 
+from dataclasses import replace
+
 import pytest
 
 from layerfair.rpc import ServerHealth
@@ -48,3 +50,11 @@ def test_stalled_leaders_resign_in_turn_and_ever_less_often():
 def test_follower_resigns_if_only_a_minority_has_slow_reads(slow_count, is_publishing, expected):
     roles = assign_roles(0, 3, create_reports(slow_count, is_publishing=is_publishing))
     assert (roles.can_coordinate, roles.can_serve_members) == expected
+
+
+@pytest.mark.parametrize(("peer_seconds", "expected"), [(0.125, False), (0.35, True)])
+def test_follower_keeps_its_roles_unless_its_reads_are_far_slower(peer_seconds, expected):
+    reports = create_reports(1, metadata_read_seconds=peer_seconds)
+    reports[0] = replace(reports[0], metadata_read_seconds=0.5)
+    roles = assign_roles(0, 3, reports)
+    assert (roles.can_coordinate, roles.can_serve_members) == (expected, expected)

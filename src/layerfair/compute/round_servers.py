@@ -16,6 +16,9 @@ from layerfair.tensors import ModelSchema
 _MIN_RETAINED_BYTES = 256 << 20
 # With this much time until the close, the open round's passes complete a change of servers.
 _MIN_CHANGE_SECONDS = 120.0
+# The rate at which the others take over one server's rows. Waiting for a slow owner for as long as
+# that takes costs at most twice as much as the better choice.
+_TAKEOVER_BYTES_PER_SECOND = 150e6
 
 
 @dataclass
@@ -25,6 +28,9 @@ class RoundServers:
     _server_indexes: tuple[int, ...] = ()
     _owner_indexes: tuple[int, ...] = ()
     _changeable_until: float = 0.0
+    _takeover_seconds: float = 0.0
+    _delay_seconds: float = 0.0
+    """For how long the closed round has had a slow owner."""
 
     def schedule_close(self, remaining_seconds: float) -> None:
         """State that the open round lasts for at least `remaining_seconds`."""
@@ -40,15 +46,27 @@ class RoundServers:
         byte_count = sum(get_row_size(schema, get_row_encoding(i) or "float32") for i in row_ids)
         if byte_count >= _MIN_RETAINED_BYTES * len(owner_indexes):
             self._server_indexes, self._owner_indexes = server_indexes, owner_indexes
+            self._takeover_seconds = byte_count / len(owner_indexes) / _TAKEOVER_BYTES_PER_SECOND
+
+    def record_delay(self, roles: Roles, seconds: float) -> None:
+        """Count `seconds` of an attempt at the closed round, if one of its owners is slow."""
+        if roles.slow_server_indexes.intersection(self._owner_indexes).difference(
+            roles.participant_indexes
+        ):
+            self._delay_seconds += seconds
 
     def clear_record(self) -> None:
         self._server_indexes = self._owner_indexes = ()
+        self._delay_seconds = 0.0
 
     def list_eligible(self, table: PeerTable, roles: Roles) -> set[int]:
-        """Return the participants, and the round's owners that only lag in CPU or disk speed.
+        """Return the participants, and the round's owners whose CPU, disk or workers lag.
 
-        The stages' hedge time bounds the wait for those. Writes omit them, so they may lack rows.
+        The stages' hedge time and the duration of a takeover bound the wait for those. Writes omit
+        them, so they may lack rows.
         """
+        if self._delay_seconds > table.scale_timeout(self._takeover_seconds):
+            return {*roles.participant_indexes}
         return {*roles.participant_indexes} | {
             index
             for index in roles.slow_server_indexes.intersection(self._owner_indexes)

@@ -27,7 +27,7 @@ from layerfair.coordinator.event_ages import EventAges
 from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.guard_check import GuardCheck
 from layerfair.coordinator.maintenance import run_maintenance
-from layerfair.coordinator.migration import migrate_metadata
+from layerfair.coordinator.migration import is_metadata_current, migrate_metadata
 from layerfair.coordinator.precomputation import Precomputer
 from layerfair.coordinator.publication import publish_closed_round
 from layerfair.coordinator.replacement import publish_replacement
@@ -93,6 +93,9 @@ class Coordinator:
         self._ages = ages
         self._grams = GramMemory(term.schema)
         self._reader = RoundReader(term.metadata)
+        numbers = ages.open_round.build_report()[0], ages.published.build_report()[0]
+        if min(numbers) >= 0:  # The predecessor has reported them.
+            self._reader.expect_transition(*numbers)
         self._guard_check = GuardCheck(term, self._reader)
         self._precomputer = Precomputer(term, self._reader.metadata, self._create_job)
         self._round_servers = RoundServers()
@@ -118,7 +121,8 @@ class Coordinator:
 
     async def _advance_rounds(self) -> None:
         term = self.term
-        if term.model_name == DEFAULT_MODEL:
+        is_checked = term.model_name != DEFAULT_MODEL or self._is_loaded.is_set()
+        if not (is_checked or await is_metadata_current(term)):
             await bootstrap_deployment(term)
             await migrate_metadata(term)
         self._is_loaded.set()
@@ -146,24 +150,33 @@ class Coordinator:
             state, state_snapshot = await reader.read_state()
             if term.schema_version != state.open_round.schema_version <= state.published.version:
                 return  # This server is about to load the new schema.
+            number, version = state.open_round.number, state.published.version
             match decide_action(state, *self._measure_ages(state)).action:
                 case "close":
                     ranges = transitions.list_close_ranges(state)
                     details = await reader.read_inputs(state_snapshot, ranges)
-                    if details is state_snapshot:  # Then it has the round's inputs too.
-                        self._precomputer.start_final_pass(state, details)
+                    is_committed = state.committed_version == version
+                    if is_committed and reader.has_inputs(list_round_ranges(number)):
+                        self._precomputer.start_final_pass(state, state_snapshot)
                     with self._track_transition():
                         await term.commit(
                             transitions.close_round(state, state_snapshot, details, time.time())
                         )
+                    reader.expect_transition(number + 1, version)
                 case "commit":
                     with self._track_transition():
                         await commit_published_round(term, self._lookup, state, state_snapshot)
+                    reader.expect_transition(number, version)
                 case "publish" if state.replacement_version == state.published.version + 1:
                     with self._track_transition():
                         await publish_replacement(term, state_snapshot)
                 case "publish":
                     await self._publish_round(state, state_snapshot)
+                    age = self._ages.open_round.measure_age(number, state.open_round.opened_at)
+                    if age >= state.settings.round_seconds:
+                        reader.expect_transition(number, version + 1)
+                    else:
+                        reader.expect_no_transition()
                 case "wait":
                     await self._wait_for_progress(state, state_snapshot)
 
@@ -283,6 +296,7 @@ class Coordinator:
         timer, min_seconds = ConditionTimer(), SETTLING_SECONDS * 2**self._abort_count
         while True:
             await asyncio.sleep(HEARTBEAT_SECONDS)
+            self._round_servers.record_delay(job.control.get_roles(), HEARTBEAT_SECONDS)
             indexes = job.list_ineligible()
             if timer.measure_duration(bool(indexes), time.monotonic()) >= min_seconds:
                 self._abort_count += 1

@@ -8,9 +8,9 @@ from collections.abc import Sequence
 from layerfair.coordinator.closed_round import list_round_ranges
 from layerfair.coordinator.incremental_reads import open_incremental_store
 from layerfair.metadata import MetadataStore, Range, Snapshot
+from layerfair.rounds import keys
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.state import RoundStateReader
-from layerfair.rounds.transitions import list_close_ranges
 
 
 class RoundReader:
@@ -18,24 +18,45 @@ class RoundReader:
         self.metadata = open_incremental_store(metadata)
         self._input_ranges: set[Range | str] = set()
         self._state_reader = RoundStateReader(self.metadata)
-        self._previous_state: RoundState | None = None
+        self._expected: tuple[int, int] | None = None
+
+    def expect_transition(self, round_number: int, version: int) -> None:
+        """Have the next read include the inputs of this open round and published version.
+
+        Wrong numbers only cost further reads.
+        """
+        self._expected = round_number, version
+        self._state_reader.expect_counts(round_number, version)
+
+    def expect_no_transition(self) -> None:
+        self._expected = None
 
     async def read_state(self) -> tuple[RoundState, Snapshot]:
         """Omit the inputs after a failure, since a close does not need all of them."""
-        previous, self._previous_state = self._previous_state, None
+        expected, self._expected = self._expected, None
         ranges: list[Range | str] = []
-        # Before the commit, no publication is due, and every evaluation can cause a read.
-        if previous and previous.committed_version == previous.published.version:
-            version = previous.published.version
-            ranges = [*list_close_ranges(previous), *list_round_ranges(version + 1)]
+        if expected:
+            round_number, version = expected
+            ranges = [
+                *list_round_ranges(version + 1),
+                keys.build_range(keys.ADMISSIONS, round_number),
+                Range(keys.MEMBER_SETTINGS),  # The only other input of a close.
+            ]
         state, snapshot = await self._state_reader.read_state(*ranges)
-        self._previous_state, self._input_ranges = state, set(ranges)
+        self._input_ranges = set(ranges)
+        # Before the commit, no publication is due, and every evaluation can cause a read.
+        if state.committed_version == state.published.version:
+            self.expect_transition(state.open_round.number, state.published.version)
         return state, snapshot
+
+    def has_inputs(self, ranges: Sequence[Range | str]) -> bool:
+        """Return whether the latest result of `read_state` has `ranges`."""
+        return self._input_ranges.issuperset(ranges)
 
     async def read_inputs(
         self, state_snapshot: Snapshot, ranges: Sequence[Range | str]
     ) -> Snapshot:
         """Return `state_snapshot`, the latest result of `read_state`, if it has `ranges`."""
-        if self._input_ranges.issuperset(ranges):
+        if self.has_inputs(ranges):
             return state_snapshot
         return await self.metadata.read(*ranges)

@@ -49,6 +49,13 @@ class RoundStateReader:
     _awaited_evaluation: tuple[int, str] | None = None
     """A version, and the key of one participant's evaluation that it lacked."""
 
+    def expect_counts(self, round_number: int, version: int) -> None:
+        """Have the next read include the counts of this open round and version, and of the next."""
+        self._prefetched = (
+            *_list_count_ranges(round_number, version),
+            *_list_count_ranges(round_number + 1, version + 1),
+        )
+
     async def read_state(self, *other_ranges: Range | str) -> tuple[RoundState, Snapshot]:
         """Return the state, and the snapshot whose revisions a transition from it must compare."""
         metadata, prefetched = self.metadata, self._prefetched
@@ -60,7 +67,7 @@ class RoundStateReader:
         committed_version = get_record(snapshot, keys.COMMITTED, int)
         number, version = open_round.number, published.version
         admissions, evaluations = _list_count_ranges(number, version)
-        self._prefetched = (admissions, evaluations, *_list_count_ranges(number + 1, version + 1))
+        self.expect_counts(number, version)
         if admissions not in prefetched or evaluations not in prefetched:
             counts = await metadata.read(admissions, evaluations)
         if update_count := counts.count(admissions.key):

@@ -36,6 +36,7 @@ _PROBATION_PROBE_COUNT = 300
 _STATUS_REQUESTS_PER_READ = 20
 _SYNCS_PER_READ = 8
 _ROUND_TRIPS_PER_READ = 12
+_READ_RESOLUTION_SECONDS = 0.125
 # Up to these references, the timeouts of `timing.py` leave enough slack.
 _UNSCALED_CPU_SECONDS = 0.025
 _UNSCALED_LINK_SECONDS = 0.125
@@ -149,6 +150,16 @@ def estimate_read_seconds(
         + _SYNCS_PER_READ * disk_seconds
         + _ROUND_TRIPS_PER_READ * round_trip_seconds
     )
+
+
+def round_read_seconds(seconds: float) -> float:
+    """Round the duration of a metadata read, so that reports rarely change."""
+    return float(2 ** (round(2 * math.log2(max(seconds, _READ_RESOLUTION_SECONDS))) / 2))
+
+
+def is_read_slower(seconds: float, peer_seconds: Sequence[float], majority_count: int) -> bool:
+    """Return whether a metadata read took far longer than the reads of `majority_count` peers."""
+    return seconds >= _SLOW_RATIO * max(sorted(peer_seconds)[:majority_count], default=0)
 
 
 def get_transfer_factor(link: ProbeRange) -> float:

@@ -88,6 +88,8 @@ class ServerHealth:
     has_metadata_contact: bool = True
     is_metadata_slow: bool = False
     """It has had a slow read from the metadata store, and no recent fast one."""
+    metadata_read_seconds: float = 0.0
+    """Of its latest read or, while reads are slow, of the shortest recent one. It is rounded."""
     leader_index: int | None = None
     """The leader that its etcd member follows."""
 

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from layerfair._support.quorum import get_majority_count
-from layerfair.rpc.lag import get_limit, get_reference
+from layerfair.rpc.lag import get_limit, get_reference, is_read_slower
 from layerfair.rpc.reports import Link, Rank, Ranks, ServerHealth
 
 Reports = Mapping[int, ServerHealth]
@@ -33,12 +33,14 @@ class Roles:
     A majority remains without them. Nothing should wait for these while the others succeed.
     """
     slow_server_indexes: frozenset[int]
-    """The stragglers that would be participants if their CPU and disk were fast."""
+    """The servers that would be participants if their CPU, disk and workers kept up."""
     bypassed_indexes: frozenset[int]
     """The servers that are not for storage because their links to this one are stalled."""
     leader_indexes: tuple[int, ...]
     """The servers that may lead etcd next, if this one leads it now."""
     is_leader_stalled: bool
+    is_leader_cut_off: bool
+    """The links between etcd's leader and so many servers are stalled that it lacks a majority."""
     has_stalled_links: bool
     has_fast_majority: bool
     """Some majority, with or without this server, is fully connected without a stalled link."""
@@ -93,9 +95,10 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
     omitted = _exclude_servers(stragglers)
 
     participants = select_group(own_index, *defects, omitted)
-    slow_servers = stragglers and stragglers.intersection(
-        select_group(own_index, *defects, lags[0]).indexes
-    )
+    slow_servers = stragglers.union(index for index, _ in failing_servers)
+    if slow_servers:
+        link_defects = (links for links in (*defects, lags[0]) if links is not failing_servers)
+        slow_servers = slow_servers.intersection(select_group(own_index, *link_defects).indexes)
     followers = select_group(own_index, cut_links + _exclude_servers(etcd_cut_peers), stalled_links)
     # An object that any majority stores is readable from any other, so only own links matter.
     storage = select_group(
@@ -107,7 +110,14 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
         _exclude_servers(own.lagging_indexes),
     )
     is_leader_stalled = sum(r.is_metadata_slow for r in reports.values()) >= majority_count
-    is_slow_follower = own.is_metadata_slow and own.has_metadata_contact and not is_leader_stalled
+    read_seconds = [r.metadata_read_seconds for index, r in reports.items() if index != own_index]
+    is_slow_follower = (
+        own.is_metadata_slow
+        and own.has_metadata_contact
+        and not is_leader_stalled
+        # Under load, all reads take about as long as the limit, and only some servers exceed it.
+        and is_read_slower(own.metadata_read_seconds, read_seconds, majority_count)
+    )
     has_failing_disk = own.has_problem("disk_failing")
     peer_ranks = {i: r.ranks for i, r in reports.items() if r.ranks and i != own_index}
     leader_ranks = {index: other.leader for index, other in peer_ranks.items()}
@@ -118,7 +128,8 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
     ranks = Ranks(
         coordinator=(
             not participants.indexes,
-            not own.has_metadata_contact,
+            # Such a leader can keep its contact for longer than its followers do.
+            not own.has_metadata_contact or (is_leader_cut_off and own.leader_index == own_index),
             *participants.rank[1:],
             own.leader_index in stalled_peers | etcd_cut_peers,
             # A change of coordinator would discard the running attempt, which can take minutes.
@@ -151,6 +162,7 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
             own_index, server_count, leader_ranks | {own_index: ranks.leader}, etcd_cut_peers
         ),
         is_leader_stalled=is_leader_stalled,
+        is_leader_cut_off=is_leader_cut_off,
         has_stalled_links=bool(stalled_peers),
         has_fast_majority=not any(min([ranks.leader, *leader_ranks.values()])[:2]),
         # A saturated link also delays heartbeats, so the better peers may appear to be down.

@@ -39,8 +39,10 @@ class CoordinatorSuccession:
 
     def record_stored_term(self, term: int, is_own: bool, now: float) -> None:
         if self.stored_term is None or term > self.stored_term:
+            # A server's first read finds a term that is probably not new.
+            seconds = FAILURE_SECONDS / 2 if self.stored_term is None else FAILURE_SECONDS
             self.stored_term = term
-            self._claim_deadline = now if is_own else now + extend_timeout(FAILURE_SECONDS)
+            self._claim_deadline = now if is_own else now + extend_timeout(seconds)
 
     def add_claim(
         self, own_index: int, reports: Reports, roles: Roles, own_term: int, now: float
@@ -60,7 +62,7 @@ class CoordinatorSuccession:
             and roles.participant_indexes
             and not roles.has_stalled_links
             and set(own.etcd_blocked_indexes) <= set(own.down_indexes)
-        )
+        ) or (roles.is_leader_cut_off and own.leader_index != own_index)
         earlier_seconds = self._sum_earlier_durations(duration, own_term, now)
         tolerated_seconds = NO_PROGRESS_SECONDS - earlier_seconds if may_be_transient else 0
         timeout = extend_timeout(max(SETTLING_SECONDS, tolerated_seconds))

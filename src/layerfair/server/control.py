@@ -145,6 +145,7 @@ class ControlPlane:
             is_ready=monitor.has_contact and bool(is_confirmed),
             has_metadata_contact=monitor.has_contact,
             is_metadata_slow=monitor.is_slow(),
+            metadata_read_seconds=monitor.get_read_seconds(),
             leader_index=monitor.leader_index,
         )
         report = self._models.complete_report(self._links.complete_report(report))

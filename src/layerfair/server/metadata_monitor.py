@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 
 from layerfair._support.concurrency import gather_or_cancel, get_seconds_until_tick, repeat_forever
@@ -11,7 +12,7 @@ from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerTable
 from layerfair.rpc.backoff import Backoff
-from layerfair.rpc.lag import estimate_read_seconds
+from layerfair.rpc.lag import estimate_read_seconds, round_read_seconds
 from layerfair.rpc.succession import LeaderSuccession
 from layerfair.rpc.timing import (
     FAILURE_SECONDS,
@@ -24,6 +25,8 @@ from layerfair.rpc.timing import (
 )
 from layerfair.supervisor.leadership import EtcdLeadership, RaftStatus
 from layerfair.supervisor.stores import open_local_etcd
+
+_RECENT_READ_COUNT = 3
 
 
 class MetadataMonitor:
@@ -51,12 +54,16 @@ class MetadataMonitor:
         self._confirmed_at = 0.0
         self._status_seconds = 0.0
         self._slow_since: float | None = None
+        self._read_seconds = deque([0.0], _RECENT_READ_COUNT)
         self._term = 0
         self._is_excused = False
 
     def is_slow(self) -> bool:
         seconds = time.monotonic() - (self._slow_since or math.inf)
         return seconds >= extend_timeout(FAILURE_SECONDS)
+
+    def get_read_seconds(self) -> float:
+        return round_read_seconds(min(self._read_seconds))
 
     async def run(self) -> None:
         steps = (self._probe_contact, self._transfer_leadership_if_due)
@@ -126,11 +133,20 @@ class MetadataMonitor:
                 and not (self._is_read_due and await self._is_read_due())
             ):
                 return True
-        await self._read_metadata()
+        await self._time_read()
         self._confirmed_state, self._confirmed_at = state, time.monotonic()
         if self._etcd and self._slow_since:
             await self._read_status(self._etcd)
         return True
+
+    async def _time_read(self) -> None:
+        started_at, was_slow = time.monotonic(), self._slow_since is not None
+        try:
+            await self._read_metadata()
+        finally:
+            if not was_slow:
+                self._read_seconds.clear()
+            self._read_seconds.append(time.monotonic() - started_at)
 
     async def _read_status(self, etcd: EtcdLeadership) -> RaftStatus:
         started_at, self._status_seconds = time.monotonic(), math.inf
@@ -150,11 +166,14 @@ class MetadataMonitor:
         if self._etcd is None or successor_index is None:
             return
         try:
-            await self._etcd.transfer_leadership(successor_index)
-        except UnavailableError:
+            # Over stalled links a transfer usually fails, and no read succeeds meanwhile.
+            timeout = extend_timeout(SLOW_REQUEST_SECONDS) if roles.is_leader_cut_off else None
+            async with asyncio.timeout(timeout):
+                await self._etcd.transfer_leadership(successor_index)
+        except (UnavailableError, TimeoutError) as error:
             if (await self._etcd.read_status()).leader_index == self._server_index:
                 if self._pause_backoff.is_active(time.monotonic()):
-                    raise
+                    raise UnavailableError(f"the leadership transfer failed: {error!r}") from error
                 self._pause_backoff.record_failure(time.monotonic())
                 await self._etcd.force_election(LEADER_PAUSE_SECONDS)
         self.leader_index = None
