@@ -14,6 +14,8 @@ import signal
 import sys
 import tempfile
 import threading
+import traceback
+from asyncio import InvalidStateError
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import cache
@@ -68,11 +70,14 @@ def _trim_heap_periodically() -> None:
 
 
 def _is_worth_logging(record: logging.LogRecord) -> bool:
-    """Omit uvloop's error about a connection attempt that was cancelled as its handshake ended.
+    """Omit two errors of libraries about a connection that is being closed anyway.
 
-    Its TLS layer then writes to the socket that the cancellation has closed.
+    If an attempt is cancelled as its handshake ends, uvloop's TLS layer writes to a closed socket.
+    If a handler ends as its listener's shutdown times out, aiohttp resolves a cancelled future.
     """
     error = record.exc_info[1] if record.exc_info else None
+    if isinstance(error, InvalidStateError) and record.name == "aiohttp.server":
+        return traceback.extract_tb(error.__traceback__)[-1].name != "_handle_request"
     return not (
         isinstance(error, RuntimeError)
         and str(error).endswith("the handler is closed")
