@@ -36,7 +36,8 @@ Seeds 1 to 16 with six steps each passed on commit 585920e, with etcd 3.4.23, on
 ## Models and erasures
 
 `ModelChain` adds, promotes, pauses and retires models, and enrols, revokes and erases members, between backups, restores and moves. A server crash overlaps each step.
-It finishes the erasures by pausing every model, and then searches a new backup and the responses for the IDs. It does not search the data directories.
+It finishes the erasures by pausing every model, kills the coordinator within 0.5 s of that, and then searches a new backup, the responses and the server directories for the IDs.
+It omits the metadata's files and the shards, which keep deleted bytes for a while. The backup has their current content.
 
 Seed 1 passed twice, with 14 steps, 26 killed servers and 148 comparisons of earlier reports, and found no bug. The first run's promotion was refused for lack of a release,
 so the chain now makes one. Seeds 2 to 4 were stopped unfinished after 19 minutes on overloaded cores, without a failure.

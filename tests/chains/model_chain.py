@@ -1,9 +1,13 @@
 """A seeded chain of changes to models and members, with erasures, restores, moves and crashes."""
 
 import json
+import os
+import random
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 from chains.chain import Chain
@@ -17,6 +21,8 @@ from layerfair.protocol.models import DEFAULT_MODEL
 _TIMEOUT_SECONDS = 180
 _ERASABLE_PREFIX = "zzyzx-"
 _EVALUATION = Evaluation(loss=0.5, accuracy=0.8, sample_count=100)
+# These keep deleted bytes for a while. A backup has their current content.
+_UNSEARCHED_DIRECTORIES = {"metadata", "shards-v1", "spare-shards"}
 
 
 def _mask_id(member_id):
@@ -43,6 +49,7 @@ class ModelChain(Chain):
         super().__init__(root, seed)
         self.ledger = _MaskingLedger()
         self.erased_ids, self.retired_names = set(), set()
+        self._kill_generator = random.Random(f"coordinator {seed}")
         self._reports = {}  # By model and version: the time of the first read, and the summary.
 
     def run_steps(self, step_count):
@@ -86,11 +93,6 @@ class ModelChain(Chain):
     def _open_client(self, member_id, model_name):
         kit = self.directory / "members" / member_id
         return Client(kit, model_name=model_name, state_directory=self._create_path("state"))
-
-    def _evaluate_latest_version(self, member_id, model_name):
-        with self._open_client(member_id, model_name) as client:
-            model = client.fetch_model(timeout=_TIMEOUT_SECONDS)
-            client.submit_evaluation(model, _EVALUATION, _TIMEOUT_SECONDS)
 
     def _train_models(self):
         """Paused models then have pending updates, and the others get a round."""
@@ -160,15 +162,27 @@ class ModelChain(Chain):
         assert self.retired_names.isdisjoint(self._list_named_models())
         assert self.erased_ids.isdisjoint(m["member_id"] for m in self._list_erasable_members())
 
+    def _kill_coordinator(self):
+        """The last pause has just started the rewrite of the records and the archives."""
+        name = self._fetch_json("/v1/status")["coordinator"]
+        time.sleep(self._kill_generator.uniform(0, 0.5))
+        with self._process_lock:
+            for server in self.servers:
+                if server.config.address.name == name:
+                    self.commands.log(f"killing the coordinator {server.config.directory.name}")
+                    server.kill()
+                    server.start()
+                    self.counts["killed coordinators"] += 1
+
     def finish_erasures(self, generator):
         """Pause each model, as the manual says for one that does not train."""
         training_names = self._list_models("training")
         for name in training_names:
             self._run_with_kit("cluster", "pause", "--model", name)
+        if self.erased_ids:
+            self._kill_coordinator()
 
         def are_erasures_finished():
-            for name in self._list_named_models():  # A closed round waits for this.
-                self._evaluate_latest_version("member-001", name)
             return all(e["finished_at"] for e in self._fetch_json("/v1/admin/erasures")["erasures"])
 
         wait_until(are_erasures_finished, _TIMEOUT_SECONDS, interval=1)
@@ -178,6 +192,9 @@ class ModelChain(Chain):
         self.take_backup(generator)
         assert self._list_naming_parts(self._read_backup(self.backups[-1].directory)) == []
         wait_until(lambda: not self._list_naming_parts(self._read_responses()), 60, interval=1)
+        with suppress(TimeoutError):
+            wait_until(lambda: not self._list_naming_files(), _TIMEOUT_SECONDS, interval=1)
+        assert self._list_naming_files() == []
         self.counts["verified erasures"] += len(self.erased_ids)
 
     def _list_naming_parts(self, contents):
@@ -187,6 +204,16 @@ class ModelChain(Chain):
             for member_id in self.erased_ids
             if member_id.encode() in content
         ]
+
+    def _list_naming_files(self):
+        contents = {}
+        for server in self.servers:
+            for directory, names, file_names in os.walk(server.config.directory):
+                names[:] = set(names) - _UNSEARCHED_DIRECTORIES
+                for path in (Path(directory, name) for name in file_names):
+                    with suppress(FileNotFoundError):
+                        contents[path] = os.fsencode(path) + path.read_bytes()
+        return self._list_naming_parts(contents)
 
     def _read_backup(self, directory):
         entries = json.loads((directory / "backup.json").read_bytes())["entries"]

@@ -1,9 +1,11 @@
 """Open bugs of restores, upgrades and clocks. README.md lists them under "Known issues"."""
 
 from contextlib import closing
+from pathlib import Path
 
 import psutil
-from support.commands import run_command
+from support.cluster import start_cluster, wait_until
+from support.commands import read_json, run_command
 from support.known_issues import check_promise, mark_known_issue
 from support.raw_api import RawApi
 from support.released import extract_release, open_released_cluster
@@ -51,3 +53,13 @@ def test_last_server_of_the_previous_release_answers_503_before_it_exits(tmp_pat
             process.resume()
     assert statuses <= {500, 503}
     check_promise(statuses == {503}, f"the old server answered {statuses}")
+
+
+@mark_known_issue("etcd deletes a file of its log only once later ones are full")
+def test_erased_id_is_in_no_file_of_the_metadata(tmp_path):
+    with start_cluster(tmp_path, server_count=3) as cluster:
+        run_command(cluster.admin_kit, "member", "erase", "member-003", "--yes")
+        wait_until(lambda: read_json(cluster.admin_kit, "member", "erasures")[0]["finished_at"])
+    paths = filter(Path.is_file, tmp_path.glob("servers/*/data/metadata/**/*"))
+    names = {path.name for path in paths if b"member-003" in path.read_bytes()}
+    check_promise(not names, f"{names} have the ID")

@@ -172,3 +172,12 @@ def test_restore_reason_does_not_count_the_losses_that_rose():
         pytest.fail("the guard restored no version")
 
     assert find_restore_reason(8) == find_restore_reason(9)
+
+
+@pytest.mark.parametrize("name", ["x;=1+1;", 'x;"@SUM(1)', "x; -1"])
+def test_metric_name_starts_no_formula_where_semicolons_separate_cells(name):
+    evaluations = [create_fraud_evaluation(0.5, 0.9, **{name: 0.5})] * 3
+    report = build_report(commit_evaluations(evaluations, evaluations, name), {})
+    header = format_csv(report, has_text_ids=False).splitlines()[0]
+    assert "metric:x;" in header
+    assert not any(cell.lstrip('" ').startswith(tuple("=+-@")) for cell in header.split(";"))

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 from collections.abc import Iterator
 
 from layerfair.protocol.report import MemberResult, Report
@@ -39,8 +40,14 @@ _COLUMNS = (
 )
 
 
+def _escape_semicolons(text: str) -> str:
+    """In some locales, spreadsheets start a cell after each semicolon, even within quotes."""
+    return re.sub(r';(?=[\s"]*[-=+@])', ";'", text)
+
+
 def _escape_member_id(member_id: str, has_text_ids: bool) -> str:
     """Return a cell that no spreadsheet evaluates. `has_text_ids` also stops number parsing."""
+    member_id = _escape_semicolons(member_id)
     if has_text_ids:
         return '="' + member_id.replace('"', '""') + '"'
     return f"'{member_id}" if member_id.lstrip().startswith(("=", "+", "-", "@")) else member_id
@@ -89,7 +96,7 @@ def format_csv(report: Report, has_text_ids: bool) -> str:
     )
     columns = [*_COLUMNS, *(f"{prefix}:{name}" for prefix in prefixes for name in names)]
     writer = csv.DictWriter(output, columns, extrasaction="ignore")
-    writer.writeheader()
+    writer.writerow({column: _escape_semicolons(column) for column in columns})
     writer.writerows(
         {"round_number": report["round_number"], **row}
         for row in _iterate_rows(report, has_text_ids)
