@@ -248,6 +248,39 @@ def test_record_that_has_only_a_name_is_refused_until_a_cell_is_marked_missing(t
     assert len(read_table(write_rows(tmp_path, rows, ","), ["amount"])) == 31
 
 
+@pytest.mark.parametrize(
+    "cells", [["March subtotal", 987.5, "N/A"], ["Average", "#N/A", ""], ["Filter:", "", "None"]]
+)
+def test_summary_or_note_with_a_missing_value_is_refused(tmp_path, cells):
+    rows = [[100 + i, i**2 + 0.25, i % 7, "web", "rent", "a"] for i in range(60)]
+    rows.insert(30, [*cells, "", "", ""])
+    with pytest.raises(ConfigurationError, match=r"row 32 .* looks like a summary or a note"):
+        read_table(write_rows(tmp_path, [[*HEADER, "note"], *rows], ","), ["amount"])
+
+
+@pytest.mark.parametrize(
+    ("header", "address"),
+    [
+        (["channel", "address"], "12 Main St\nSpringfield, IL"),
+        (["name", "address", "channel"], "12 Main St, Apt 4\nSpringfield, IL"),
+        (["channel", "address", "amount"], "12 Main St,\nSpringfield, IL"),
+        (["amount", "address", "channel"], "Main St, 12\n62701, Springfield"),
+    ],
+)
+def test_address_of_two_lines_is_one_cell(tmp_path, header, address):
+    cells = {"name": "Bob", "channel": "web", "amount": 5.5, "address": address}
+    path = write_rows(tmp_path, [header, *[[cells[name] for name in header]] * 30], ",")
+    assert len(read_table(path, [], ["channel"])) == 30
+
+
+@pytest.mark.parametrize("separator", [",", ", "])
+def test_stray_quotes_are_refused_with_any_spacing(tmp_path, separator):
+    lines = [separator.join([name, "web"]) for name in ("name", *["Bob"] * 30, '"Al', "Jo")]
+    (path := tmp_path / "table.csv").write_text("\n".join(lines).replace("Jo", 'Jo"'))
+    with pytest.raises(ConfigurationError, match="row 32 has a quoted cell that spans 2 lines"):
+        read_table(path, [], ["web"])
+
+
 @pytest.mark.parametrize("compute_statistic", [np.median, np.min, np.std])
 @pytest.mark.parametrize("filled_count", [1, 2])
 def test_unlabeled_footer_with_another_statistic_is_refused(

@@ -49,7 +49,10 @@ def _open_csv(path: Path, names: Sequence[str], encoding: str) -> Iterator[Sheet
         reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
         titles = list(islice(reader, headers[delimiter][2]))
         header = next(reader, [])
-        yield Sheet(titles, header, _parse_rows(lines, delimiter, len(titles) + 2), delimiter)
+        text = "".join(first_lines[reader.line_num :])
+        has_padding = 4 * text.count(f"{delimiter} ") >= 3 * text.count(delimiter)
+        rows = _parse_rows(lines, delimiter, len(titles) + 2)
+        yield Sheet(titles, header, rows, delimiter, has_padding=has_padding)
 
 
 @contextmanager

@@ -75,7 +75,8 @@ class RecordProfile:
         index, cell = next((index, cell) for index, cell in enumerate(row) if cell.strip())
         if index >= len(self.columns) or not self.columns[index]:
             return count_filled_cells(row) == 1
-        if any(cell.strip().lower() in MISSING_NUMBERS for cell in row if cell.strip()):
+        # A summary may also have a missing value, which spreadsheets spell N/A or #N/A.
+        if cell.strip().lower() in MISSING_NUMBERS or "NA" in map(str.strip, row):
             return False
         has_digit, has_letter, has_space = text_class = classify_text(cell)
         is_new_class = text_class not in self.text_classes[index]
@@ -88,12 +89,17 @@ class RecordProfile:
 
 
 def _check_line_breaks(
-    number: int, row: Row, delimiter: str, width: int, profile: RecordProfile
+    number: int, row: Row, delimiter: str, width: int, profile: RecordProfile, has_padding: bool
 ) -> None:
     """Refuse a row whose lines would be records if its quotes were ordinary characters."""
     lines = [line.split(delimiter) for line in _LINE_BREAK.split(delimiter.join(row)) if line]
     if width > 1 and len(lines) > 1 and all(len(cells) == len(row) for cells in lines):
-        matching_count = sum(all(profile.check_numbers(cells)) for cells in lines)
+        # Unlike a record, text such as an address has a space after its commas.
+        matching_count = sum(
+            all(profile.check_numbers(cells))
+            for cells in lines
+            if has_padding or not any(cell.startswith(" ") for cell in cells)
+        )
         if 2 * matching_count > len(lines):
             raise ConfigurationError(
                 f"row {number} has a quoted cell that spans {len(lines)} lines, each of which "
@@ -143,7 +149,7 @@ def iterate_records(sheet: Sheet) -> Iterator[tuple[int, Row]]:
                 f"row {number} has {len(row)} of the header's {width} cells: {row!r:.200}; {advice}"
             )
         if delimiter and ("\n" in text or "\r" in text):
-            _check_line_breaks(number, row, delimiter, width, profile)
+            _check_line_breaks(number, row, delimiter, width, profile, sheet.has_padding)
         if width > 1 and "--" in text and not text.strip("-+ "):
             raise ConfigurationError(f"row {number} has only dashes; delete it")
         if 2 * count_filled_cells(row) <= profile.filled_count and profile.is_note(row):

@@ -32,6 +32,8 @@ class Sheet:
     """None for a workbook, whose cells cannot shift."""
     merged_ranges: Sequence[tuple[int, int, int, int]] = ()
     """The first column, first row, last column and last row of each, counted from 1."""
+    has_padding: bool = False
+    """Whether a space usually follows the delimiter. `rows` lack it."""
 
 
 def create_number_cell(text: str, value: float) -> NumberCell:
