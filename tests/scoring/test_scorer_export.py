@@ -134,6 +134,13 @@ def test_model_that_a_file_cannot_reproduce_is_refused(tmp_path, compute):
     assert not list(tmp_path.iterdir())
 
 
+def test_model_may_modify_its_inputs(tmp_path):
+    model = TabularModel(lambda model, num, _: model.linear(num.sub_(1).mul_(2)))
+    scorer, inputs = create_scorer(tmp_path / "scorer.onnx", model), draw_inputs(5)
+    logits = scorer.score_rows(**{name: x.numpy() for name, x in inputs.items()})["logits"]
+    np.testing.assert_allclose(logits[:, 1:], model(**inputs).detach(), atol=1e-5)
+
+
 @pytest.mark.filterwarnings("ignore::FutureWarning")
 def test_model_with_weight_norm_is_copied_and_exported(tmp_path):
     model = TabularModel(embed_category)

@@ -69,6 +69,7 @@ class ScoringModule(nn.Module):
         ][-1:]
 
     def _call_model(self, inputs: Any) -> torch.Tensor:
+        inputs = [tensor.clone() for tensor in inputs]  # The forward pass may modify them.
         keywords = dict(zip(self._keywords, inputs, strict=False))
         output = self.model(**keywords) if keywords else self.model(*inputs)
         output = output.get("logits") if isinstance(output, Mapping) else output
