@@ -312,6 +312,53 @@ def test_rows_of_a_calibration_or_a_saliency_map_are_not_sampled(is_training_mod
     assert set(sample_rows(model, run_calls)["0"][:, 0]) == set(FEATURES[:, 0].numpy())
 
 
+@pytest.mark.parametrize("is_training_mode", [False, True])
+@pytest.mark.parametrize("optimizer_type", [torch.optim.SGD, torch.optim.LBFGS])
+@pytest.mark.parametrize("order", ["ct", "tc", "tct"])
+def test_calibration_in_batches_or_in_a_closure_is_not_sampled(
+    is_training_mode, optimizer_type, order
+):
+    model = nn.Linear(8, 2).train(is_training_mode)
+    calibrator = optimizer_type([temperature := torch.ones(1, requires_grad=True)], lr=1e-3)
+
+    def compute_gradients():
+        calibrator.zero_grad()
+        for rows in torch.arange(600).split(200):
+            logits = model(HELD_OUT[0][rows]) / temperature
+            (loss := nn.functional.cross_entropy(logits, LABELS[rows])).backward()
+        return loss
+
+    def calibrate(_):
+        if optimizer_type is torch.optim.LBFGS:
+            calibrator.step(compute_gradients)
+        else:
+            compute_gradients()
+            calibrator.step()
+
+    rows = sample_rows(model, lambda: [{"c": calibrate, "t": train}[key](model) for key in order])
+    assert set(rows["0"][:, 0]) == set(FEATURES[:, 0].numpy())
+
+
+@pytest.mark.parametrize("is_training_mode", [False, True])
+@pytest.mark.parametrize("set_to_none", [False, True])
+def test_accumulated_batches_are_sampled_unless_their_gradients_are_cleared(
+    is_training_mode, set_to_none
+):
+    model = nn.Linear(8, 2).train(is_training_mode)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0)
+
+    def run_calls():
+        for index, window in enumerate(FEATURES.split(300)):
+            optimizer.zero_grad(set_to_none)
+            for batch in window.split(30):
+                (model(batch[:15]) + model(batch[15:])).sum().backward()
+            optimizer.step()
+            if index == 0:
+                model(HELD_OUT[0]).sum().backward()
+
+    assert set(sample_rows(model, run_calls)["0"][:, 0]) == set(FEATURES[:, 0].numpy())
+
+
 def test_rows_are_sampled_if_another_optimizer_steps_first():
     model = nn.Linear(8, 2).eval()
     optimizers = [torch.optim.SGD(m.parameters(), lr=0) for m in (nn.Linear(1, 1), model)]

@@ -1,7 +1,7 @@
 """Keep a sample of the rows on which a module is trained, for the member's reference."""
 
 import heapq
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -42,6 +42,10 @@ def _list_outputs(result: Any) -> list[torch.Tensor]:
     return _list_outputs(result.logits) if hasattr(result, "logits") else []
 
 
+def _has_gradients(module: nn.Module) -> bool:
+    return any(p.grad is not None and bool(p.grad.any()) for p in module.parameters())
+
+
 @dataclass(eq=False)
 class _Batch:
     """Every `stride`-th row of one call."""
@@ -49,10 +53,15 @@ class _Batch:
     inputs: Tensors
     row_count: int
     stride: int
-    needs_step: bool
-    """Whether its gradient may serve another purpose than the module's training."""
+    is_training_mode: bool
+    has_input_gradient: bool
     has_gradient: torch.Tensor | None = None
     """By row. None unless a gradient has reached an output with one entry per row."""
+
+    @property
+    def needs_step(self) -> bool:
+        """Whether its gradient may serve another purpose than the module's training."""
+        return self.has_input_gradient or not self.is_training_mode
 
 
 class InputSampler:
@@ -68,8 +77,10 @@ class InputSampler:
         self._rows: dict[int, Inputs] = {}
         self._layout: dict[str, tuple[Any, ...]] = {}
         self._keys_with_gradient = set[int]()
-        self._has_optimizer = False
+        self._has_optimizer = self._is_after_other_step = False
+        # The backward passes since the latest call, and the earlier ones since the latest step.
         self._pending_batches: list[_Batch] = []
+        self._accumulated_batches: list[_Batch] = []
         self._remaining_call_count = self._remaining_row_count = 0
         self._problem: str | None = None
         self._evaluated_names: set[str] = set()
@@ -97,11 +108,14 @@ class InputSampler:
             yield
             return
         self._remaining_call_count, self._pending_batches = _MAX_CALL_COUNT, []
-        self._remaining_row_count = _MAX_INSPECTED_ROW_COUNT
+        self._remaining_row_count, self._accumulated_batches = _MAX_INSPECTED_ROW_COUNT, []
+        self._is_after_other_step = False
         observe_step = partial(self._observe_step, set(map(id, self._module.parameters())))
         with watch_calls(self._module, self._observe_call), watch_optimizers(observe_step):
             yield
-        self._add_batches()
+        batches = self._take_batches()
+        if not (self._has_optimizer and self._is_after_other_step):
+            self._add_batches(batch for batch in batches if not batch.needs_step)
 
     @contextmanager
     def _record_failure(self) -> Iterator[None]:
@@ -115,7 +129,7 @@ class InputSampler:
     ) -> Callable[[Any], None] | None:
         if not torch.is_grad_enabled():
             return None
-        self._add_batches()
+        self._accumulate_batches()
         if min(self._remaining_call_count, self._remaining_row_count) <= 0:
             return None
         with self._record_failure():
@@ -128,8 +142,8 @@ class InputSampler:
             stride = len(first) // self._remaining_row_count + 1
             # The forward pass may modify its inputs.
             copies = {name: tensor.detach()[::stride].clone() for name, tensor in inputs.items()}
-            needs_step = not self._module.training or any(t.requires_grad for t in inputs.values())
-            batch = _Batch(copies, len(first), stride, needs_step)
+            has_input_gradient = any(tensor.requires_grad for tensor in inputs.values())
+            batch = _Batch(copies, len(first), stride, self._module.training, has_input_gradient)
             argument_count = sum(value is not None for value in (*args, *kwargs.values()))
             return partial(self._watch_gradients, batch, argument_count)
         return None
@@ -143,6 +157,8 @@ class InputSampler:
                     mask = gradient[:: batch.stride, None].flatten(1).ne(0).any(dim=1)
                     earlier = batch.has_gradient
                     batch.has_gradient = mask if earlier is None else mask | earlier
+                if self._accumulated_batches and not _has_gradients(self._module):
+                    self._accumulated_batches = []  # The training has cleared their gradients.
                 if batch not in self._pending_batches:
                     self._pending_batches.append(batch)
 
@@ -165,20 +181,39 @@ class InputSampler:
             )
 
     def _observe_step(self, parameter_ids: set[int], optimizer: Optimizer) -> None:
-        if has_any_parameter(optimizer, parameter_ids):
+        is_own_step = has_any_parameter(optimizer, parameter_ids)
+        if is_own_step:
+            if self._is_after_other_step and not self._has_optimizer:
+                # The other optimizer did not train a copy, so its rows may be held out.
+                self._rows, self._layout, self._keys_with_gradient = {}, {}, set()
             self._has_optimizer = True
-            self._add_batches(has_step=True)
-        elif self._has_optimizer:  # Otherwise this one may train a copy in another precision.
-            for batch in self._pending_batches:
-                batch.needs_step = True
+            self._add_batches(self._take_batches())
+        self._is_after_other_step = not is_own_step
 
-    def _add_batches(self, has_step: bool = False) -> None:
-        """Add the batches whose backward pass has ended."""
-        batches, self._pending_batches = self._pending_batches, []
+    def _take_batches(self) -> list[_Batch]:
+        batches = [*self._accumulated_batches, *self._pending_batches]
+        self._accumulated_batches, self._pending_batches = [], []
+        return batches
+
+    def _accumulate_batches(self) -> None:
+        """Before a call, keep the latest batches that a step of the module may still apply."""
+        batches = self._take_batches()
+        if not self._has_optimizer:  # The training may have none, or update a copy of the module.
+            self._add_batches(batch for batch in batches if not batch.needs_step)
+            batches = [batch for batch in batches if batch.needs_step]
+        if self._is_after_other_step:
+            return
+        row_count = 0
+        for batch in reversed(batches[-_MAX_CALL_COUNT:]):
+            if batch.is_training_mode == self._module.training and not batch.has_input_gradient:
+                self._accumulated_batches.insert(0, batch)
+                if (row_count := row_count + batch.row_count) >= self._remaining_row_count:
+                    break
+
+    def _add_batches(self, batches: Iterable[_Batch]) -> None:
         for batch in batches:
-            if has_step or not batch.needs_step:
-                with self._record_failure():
-                    self._add_rows(batch)
+            with self._record_failure():
+                self._add_rows(batch)
 
     def _add_rows(self, batch: _Batch) -> None:
         layout = {name: (tensor.dtype, tensor.shape[1:]) for name, tensor in batch.inputs.items()}
@@ -209,7 +244,7 @@ class InputSampler:
             raise InvalidModelError(
                 self._problem
                 or "the training has not called the module as model(inputs), outside "
-                "torch.compile, with a backward pass through its output"
+                "torch.compile, with a backward pass through its output and a step of its optimizer"
             )
         if not (keys := self._select_keys()):
             raise InvalidModelError(
