@@ -135,6 +135,35 @@ def test_promotion_needs_scores_of_a_quarter_of_the_champions_members(tmp_path):
         assert "only 1 of 8" in run_command(admin, "models", "promote", "pilot", expected_code=1)
 
 
+@pytest.mark.parametrize(("round_count", "expected_code"), [(1, 1), (4, 0)])
+def test_recent_falls_of_members_that_have_not_compared_again_prevent_a_promotion(
+    tmp_path, round_count, expected_code
+):
+    options = {"round_seconds": 0.1, "release_approval": "manual", "release_interval": 1}
+    with start_cluster(tmp_path, **options) as cluster:
+        admin, (first_kit, *fallen_kits) = cluster.admin_kit, cluster.member_kits.values()
+        run_command(admin, "model", "release", 0)
+        add_model(cluster, "wide", "--challenges", "default")
+        run_command(admin, "model", "release", 0, "--model", "wide")
+
+        def compare_accuracy(kit, accuracy):
+            scores = {"wide": accuracy, "default": 0.8}
+            assert compare_challenger(kit, "wide", lambda n, _: Evaluation(0.5, scores[n], 1000))
+
+        for kit in fallen_kits:
+            compare_accuracy(kit, 0.5)
+        member = connect_to_model(cluster, "wide")[0]
+        for _ in range(round_count):
+            member.complete_round()
+        run_command(admin, "model", "release", round_count, "--model", "wide")
+        compare_accuracy(first_kit, 0.9)
+        output = run_command(admin, "models", "promote", "wide", expected_code=expected_code)
+        assert ("2 members that have not compared again" in output) == bool(expected_code)
+        if expected_code:
+            compare_accuracy(fallen_kits[0], 0.9)
+            run_command(admin, "models", "promote", "wide")
+
+
 def test_members_compare_again_in_a_new_primary_metric(cluster):
     admin, kit = cluster.admin_kit, cluster.member_kits["member-001"]
     add_model(cluster, "wide", "--challenges", "default")

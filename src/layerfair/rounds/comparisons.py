@@ -3,12 +3,12 @@
 import math
 import statistics
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from layerfair._support.serialization import encode_json
-from layerfair.aggregation.member_harm import record_falls
+from layerfair.aggregation.member_harm import list_clear_falls, record_falls
 from layerfair.aggregation.paired_comparison import (
     MemberFall,
     PairedEvaluation,
@@ -24,8 +24,11 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.primary_metric import DEFAULT_PRIMARY_METRIC
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation, reduce_evaluation
-from layerfair.rounds.records import StoredEvaluation, find_record, list_records
+from layerfair.rounds.records import StoredEvaluation, find_record
 from layerfair.rounds.releases.records import Release
+
+# A fall on an earlier release of the challenger counts for this many of its release intervals.
+_RECENT_INTERVAL_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -120,11 +123,6 @@ def plan_comparison(
     return Transaction(puts={get_comparison_key(member_id): encode_json(stored)})
 
 
-def list_current_comparisons(snapshot: Snapshot, releases: ReleasePair) -> list[StoredComparison]:
-    stored = list_records(snapshot, keys.COMPARISONS, StoredComparison)
-    return [item for item in stored if item.is_current(releases)]
-
-
 def record_promotion_falls(
     falls: Mapping[str, MemberFall], comparisons: Sequence[StoredComparison], primary_metric: str
 ) -> dict[str, MemberFall]:
@@ -138,6 +136,26 @@ def record_promotion_falls(
         return dict(falls)
     outlier_limit = compute_outlier_limit(len(evaluations))
     return record_falls(falls, evaluations, all_pairs[:1], outlier_limit, primary_metric)
+
+
+def check_earlier_falls(
+    result: ComparisonResult,
+    comparisons: Sequence[StoredComparison],
+    releases: ReleasePair,
+    interval: int,
+) -> ComparisonResult:
+    """Return `result` with a `harm` if too many recent but outdated `comparisons` clearly fell.
+
+    `interval` is the challenger's `release_interval`.
+    """
+    min_version = releases.challenger.version - _RECENT_INTERVAL_COUNT * interval
+    recent = [item for item in comparisons if item.challenger.version >= min_version]
+    outdated = [item for item in recent if not item.is_current(releases)]
+    count = len(list_clear_falls(record_promotion_falls({}, outdated, releases.primary_metric)))
+    if result.harm or count <= compute_outlier_limit(len(recent)):
+        return result
+    harm = f"it was clearly worse for {count} members that have not compared again since"
+    return replace(result, harm=harm)
 
 
 def summarize_comparisons(

@@ -18,6 +18,7 @@ from layerfair.rounds.records import (
     Member,
     get_primary_metric,
     get_revisions,
+    get_settings,
     list_records,
 )
 from layerfair.rounds.releases.records import get_releases
@@ -110,18 +111,22 @@ async def get_comparison(request: web.Request) -> web.Response:
         for snapshot in (models.challenger, models.champion)
     )
     member_ids, releases = challenger_ids & champion_ids, models.releases
-    stored = comparisons.list_current_comparisons(models.challenger, releases) if releases else []
-    current = [item for item in stored if item.challenger.member_id in member_ids]
+    stored = list_records(models.challenger, keys.COMPARISONS, comparisons.StoredComparison)
+    stored = [item for item in stored if item.challenger.member_id in member_ids]
+    current = [item for item in stored if releases and item.is_current(releases)]
     challenger, champion = (get_releases(s).current for s in (models.challenger, models.champion))
     metric = get_primary_metric(models.champion)
     falls = comparisons.record_promotion_falls({}, current, metric)
+    if (result := comparisons.summarize_comparisons(current, metric)) and releases:
+        interval = get_settings(models.challenger).release_interval
+        result = comparisons.check_earlier_falls(result, stored, releases, interval)
     comparison = Comparison(
         champion_name=models.champion_name,
         challenger_release=challenger.number if challenger else None,
         champion_release=champion.number if champion else None,
         eligible_member_count=len(champion_ids),
         compared_member_count=sum(item.challenger.sample_count > 0 for item in current),
-        result=comparisons.summarize_comparisons(current, metric),
+        result=result,
         harmed_member_ids=list(list_clear_falls(falls)),
     )
     return web.json_response(body=encode_json(comparison))
