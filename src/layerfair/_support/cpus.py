@@ -14,17 +14,21 @@ def count_usable_cpus(root: Path = Path("/")) -> int:
     return os.cpu_count() or 1
 
 
-def _read_quotas(root: Path) -> Iterator[int]:
-    """Yield the CPU quotas of this process's cgroups and their ancestors, in cgroup v1 and v2."""
+def iterate_cgroups(root: Path) -> Iterator[tuple[Path, bool]]:
+    """Yield the directories of this process's cgroups and their ancestors, and which are of v1."""
     with suppress(OSError):
         for line in (root / "proc/self/cgroup").read_text().splitlines():
             _, controllers, path = line.split(":", 2)
-            names = ("cpu.cfs_quota_us", "cpu.cfs_period_us") if controllers else ("cpu.max",)
             group = Path(path.lstrip("/"))
             for ancestor in (group, *group.parents):
-                directory = root / "sys/fs/cgroup" / controllers / ancestor
-                # Without a limit, the files are missing or the quota is "max" or -1.
-                with suppress(OSError):
-                    quota, period = " ".join((directory / n).read_text() for n in names).split()
-                    if quota.isdigit():
-                        yield math.ceil(int(quota) / int(period))
+                yield root / "sys/fs/cgroup" / controllers / ancestor, bool(controllers)
+
+
+def _read_quotas(root: Path) -> Iterator[int]:
+    for directory, is_v1 in iterate_cgroups(root):
+        names = ("cpu.cfs_quota_us", "cpu.cfs_period_us") if is_v1 else ("cpu.max",)
+        # Without a limit, the files are missing or the quota is "max" or -1.
+        with suppress(OSError):
+            quota, period = " ".join((directory / n).read_text() for n in names).split()
+            if quota.isdigit():
+                yield math.ceil(int(quota) / int(period))

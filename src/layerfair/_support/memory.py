@@ -7,17 +7,20 @@ from pathlib import Path
 
 import psutil
 
+from layerfair._support.cpus import iterate_cgroups
+
 _MFD_CLOEXEC = 1
 _LIMIT_PATHS = ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes")
 _USAGE_PATHS = ("/sys/fs/cgroup/memory.current", "/sys/fs/cgroup/memory/memory.usage_in_bytes")
 
 
-def get_usable_memory_bytes() -> int:
-    """Return the lower of the physical memory and the container's limit, in cgroup v1 or v2."""
+def get_usable_memory_bytes(root: Path = Path("/")) -> int:
+    """Return the lowest of the physical memory and the limits of a container or a service."""
     limits = [int(psutil.virtual_memory().total)]
-    for path in _LIMIT_PATHS:
+    for directory, is_v1 in iterate_cgroups(root):
+        path = directory / ("memory.limit_in_bytes" if is_v1 else "memory.max")
         with suppress(OSError, ValueError):  # Without a limit, the file is missing or has "max".
-            limits.append(int(Path(path).read_text()))
+            limits.append(int(path.read_text()))
     return min(limits)
 
 
