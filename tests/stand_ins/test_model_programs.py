@@ -75,6 +75,37 @@ def test_program_has_the_modules_outputs_and_gradients_on_any_version(model, row
     assert results[0].keys().isdisjoint(["numbers.weight", "norm.running_mean"])
 
 
+class FrozenBlockModel(nn.Module):
+    def __init__(self, create_context=torch.no_grad):
+        super().__init__()
+        torch.manual_seed(0)
+        self.first, self.second, self.head = nn.Linear(5, 5), nn.Linear(5, 5), nn.Linear(5, 1)
+        self.create_context = create_context
+
+    def forward(self, numbers):
+        hidden = self.first(numbers)
+        with self.create_context():
+            features, largest = self.second(hidden).relu_(), hidden.max(1, keepdim=True).values
+        return self.head(features + hidden) + largest
+
+
+def test_program_has_the_gradients_of_a_forward_pass_with_no_grad(tmp_path):
+    model, results = publish_model(tmp_path, FrozenBlockModel()), []
+    for context in (open_program_forward(model), open_module_forward(FrozenBlockModel(), model)):
+        with context as forward:
+            outputs, backward = forward({"0": create_inputs(50)["0"]})
+            results.append({"outputs": outputs, **backward(np.ones_like(outputs))})
+    torch.testing.assert_close(*results)
+    assert results[0]["first.weight"].any()
+    assert not np.any(results[0].get("second.weight", 0))
+
+
+def test_autocast_in_the_forward_pass_is_named_as_the_obstacle(tmp_path):
+    module = FrozenBlockModel(lambda: torch.autocast("cpu"))
+    with pytest.raises(InvalidModelError, match=r"forward uses torch\.autocast"):
+        publish_model(tmp_path, module, example_inputs=torch.ones(2, 5))
+
+
 def test_program_holds_no_example_value_and_refuses_other_columns(model):
     assert b"1234.5" not in zlib.decompress(base64.b64decode(model.program))
     with open_program_forward(model) as forward, pytest.raises(InvalidModelError, match="expects"):

@@ -175,8 +175,33 @@ class _NamedCall(nn.Module):
         return call_module(self.module, dict(zip(self._input_names, inputs, strict=True)))
 
 
+def _inline_gradient_blocks(module: fx.GraphModule) -> None:
+    """Replace each `torch.no_grad()` block by its operators, applied to detached tensors."""
+    graph, detach = module.graph, torch.ops.aten.detach.default
+    nodes: list[Any] = list(graph.nodes)
+    for node in nodes:
+        if str(node.target) == "wrap_with_autocast":
+            raise InvalidModelError(
+                "forward uses torch.autocast; enter it around the module's call"
+            )
+        if str(node.target) != "wrap_with_set_grad_enabled":
+            continue
+        is_enabled, block, *operands = node.args
+        inner = getattr(module, block.target).graph
+        with graph.inserting_before(node):
+            if not is_enabled:
+                operands = [graph.call_function(detach, (operand,)) for operand in operands]
+            placeholders = inner.find_nodes(op="placeholder")
+            outputs: Any = graph.graph_copy(inner, dict(zip(placeholders, operands, strict=True)))
+        for user in list(node.users):  # It keeps its name, which may be the program's output.
+            user.target, user.args = torch.ops.aten.alias.default, (outputs[user.args[1]],)
+        graph.erase_node(node)
+        graph.erase_node(block)
+
+
 def _trace_program(call: _NamedCall, inputs: Tensors, weights: Mapping[str, Any]) -> Program:
     exported = torch.export.export(call, tuple(inputs.values()), strict=False)
+    _inline_gradient_blocks(exported.graph_module)
     program = Program(MIN_ROW_COUNT, {}, {}, [], {}, {}, exported.graph_signature.user_outputs[0])
     remaining_inputs = iter(inputs.items())
     for spec in exported.graph_signature.input_specs:
