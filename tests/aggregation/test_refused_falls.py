@@ -43,6 +43,12 @@ def test_absent_group_delays_three_candidates_and_is_then_listed(is_automatic):
     assert decide_scores(state, 0.9)[0].harmed_member_ids == ()
 
 
+def test_fall_is_kept_although_most_members_lose_a_little():
+    _, state = decide_scores(ReleaseState(), 0.6, 0.749)
+    decision, _ = decide_scores(state, None)
+    assert (decision.outcome, tuple(state.refused_falls)) == ("lost", GROUP_IDS)
+
+
 def test_single_absent_member_is_listed_without_a_further_delay():
     decision, state = decide_scores(ReleaseState(), 0.3, 0.751, GROUP_IDS[:1])
     assert decision.outcome == "lost"

@@ -4,6 +4,8 @@ import pytest
 
 from layerfair import Evaluation
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.aggregation.paired_comparison import MemberFall
+from layerfair.aggregation.releases import ReleaseState
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.metadata.grouping import group_transactions
@@ -89,6 +91,15 @@ async def test_evaluations_of_a_candidate_share_raft_entries(store, monkeypatch)
         await send_evaluation(store, member_id)
     assert len(transactions) == len(member_ids)
     assert len(group_transactions(transactions)) <= len(member_ids) / 8
+
+
+async def test_restore_keeps_the_falls_on_lost_candidates(store):
+    assert await store.commit(await plan_change(store, "release"))
+    state = ReleaseState(refused_falls={"a": MemberFall("auc", 0.9, -6)})
+    await store.commit(Transaction(puts={keys.DECISION_STATE: encode_json(state)}))
+    backup = await store.read(keys.build_range(""))
+    restore = transitions.renumber_releases(backup, transitions.SKIPPED_VERSION_COUNT, 0, {})
+    assert decode_json(ReleaseState, restore.puts[keys.DECISION_STATE]) == state
 
 
 async def test_no_release_gets_a_number_that_a_restore_would_reuse(store):

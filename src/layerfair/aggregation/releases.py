@@ -351,8 +351,8 @@ def _compare_models(
             falls |= {key: fall for key, fall in absent_falls.items() if key not in listed_ids}
             falls = dict(sorted(falls.items()))
             state = replace(state, winner=Winner(scores, counts, absence_cost, falls))
-        # If most members fall too, the present ones show whether a later candidate has recovered.
-        elif get_lower_median(compared[-1].gains) >= 0:
+        # If most members clearly fall too, the present ones show whether a later one has recovered.
+        elif get_lower_median(compared[-1].gains) >= -compute_clear_change(compared[-1]):
             falls = record_falls({}, measured, compared, outlier_limit, primary_metric)
             clear_falls = {key: falls[key] for key in list_clear_falls(falls)}
             state = replace(state, refused_falls=absent_falls | clear_falls)

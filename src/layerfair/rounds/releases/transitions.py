@@ -441,7 +441,9 @@ def renumber_releases(
         next_candidate_number=first_version + 1,
     )
     if current := previous.current:
+        refused_falls = change.decision_state.refused_falls  # Their training continues.
         change.add_release(current, (), "backup", f"{reason} of release {current.number}")
+        change.decision_state = replace(change.decision_state, refused_falls=refused_falls)
     change.releases = replace(
         previous,
         current=change.releases.current,
