@@ -5,5 +5,7 @@
 - **Cause:** A lone number passed for a code, and the many sparse rows lowered the typical number of filled cells.
 - **Fix:** The final rows with equal empty cells are compared with the rows above. They are refused if they lack half of the cells that those usually have:
   from 2 rows on if the first cell is among them, and otherwise from 10.
+- **Second fix:** A review found such rows still counted in concatenated files, and if formulas fill most columns. Ten or more equal rows are now refused anywhere,
+  if they lack the first cell and another one that records usually have.
 - **Cost:** Records that are sorted with such gaps last need an `NA` in the last row.
-- **Tests:** `test_rows_of_filled_down_formulas_are_refused`, `test_records_that_are_sorted_with_missing_values_last_are_read`.
+- **Tests:** `test_equal_rows_of_formulas_are_refused_anywhere`, `test_rows_of_filled_down_formulas_are_refused`, `test_records_that_are_sorted_with_missing_values_last_are_read`.

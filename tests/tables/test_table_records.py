@@ -327,6 +327,19 @@ def test_rows_of_filled_down_formulas_are_refused(tmp_path, style, filler_count,
     assert len(read_table(write_rows(tmp_path, [header, *rows], style), header[1:])) == len(rows)
 
 
+@pytest.mark.parametrize("is_concatenated", [False, True])
+@pytest.mark.parametrize("filler_count", [10, 1200])
+def test_equal_rows_of_formulas_are_refused_anywhere(tmp_path, is_concatenated, filler_count):
+    records = [[i, i * 37 % 90 + 0.25, i % 7, "web", "rent"] for i in range(50)]
+    rows = [HEADER, *records, *[["", "", 0, "other", "other"]] * filler_count]
+    rows += [HEADER, *records] * is_concatenated
+    with pytest.raises(ConfigurationError, match=f"rows 52 to {51 + filler_count} are equal"):
+        read_table(write_rows(tmp_path, rows, ","), ["amount"])
+    rows[50 + filler_count] = ["", "NA", 0, "other", "other"]
+    table = read_table(write_rows(tmp_path, rows, ","), ["amount"])
+    assert len(table) == 50 * (1 + is_concatenated) + filler_count
+
+
 def test_records_that_are_sorted_with_missing_values_last_are_read(tmp_path):
     rows = [[i, i + 0.25 if i < 50 else "", i % 7, "web", "rent" * (i < 50)] for i in range(90)]
     assert len(read_table(write_rows(tmp_path, [HEADER, *rows], ","), ["amount"])) == 90

@@ -29,7 +29,12 @@ from layerfair.tables.sheets import (
     create_number_cell,
     find_columns,
 )
-from layerfair.tables.totals import RowLayout, find_filler_row, find_summary_row
+from layerfair.tables.totals import (
+    RowLayout,
+    find_equal_filler_rows,
+    find_filler_row,
+    find_summary_row,
+)
 
 _BLOCK_ROW_COUNT = 1024
 
@@ -171,5 +176,11 @@ def read_sheet_columns(sheet: Sheet, request: ColumnRequest) -> Columns:
             f"the rows from row {row_numbers[index]} on lack the cells of a record, as if a "
             "formula was filled down; delete them or, if they are records, write NA for a missing "
             "number in the last one"
+        )
+    if len(row_numbers) and (ends := find_equal_filler_rows(layout)):
+        raise ConfigurationError(
+            f"rows {row_numbers[ends[0]]} to {row_numbers[ends[1]]} are equal and lack the cells "
+            "of a record, as if a formula was filled down; delete them or, if they are records, "
+            "write NA for a missing number in the last one"
         )
     return Columns(row_numbers, values, categories, texts, codes)

@@ -67,6 +67,9 @@ class RowLayout:
         self.text_row_count = 0
         """The number of rows that have a letter."""
         self.last_has_text = False
+        self.is_repeated, self.has_na = bytearray(), bytearray()
+        """By row index: whether it equals the preceding row, and whether it has the cell NA."""
+        self._last_row: Row | None = None
         self._first_cell_kinds = bytearray()
 
     def add_rows(self, rows: Sequence[Row], is_empty: Mask) -> None:
@@ -77,6 +80,9 @@ class RowLayout:
             self._first_cell_kinds.append(_classify_first_cell(row[0]))
             self.last_has_text = _LETTER.search("".join(row)) is not None
             self.text_row_count += self.last_has_text
+            self.is_repeated.append(row == self._last_row)
+            self.has_na.append("NA" in row)
+            self._last_row = row
 
     def classify_first_cells(self) -> tuple[Mask, Mask]:
         """Mark the rows that start with a code, as most rows do, and those that have a label.
@@ -106,6 +112,24 @@ def find_filler_row(layout: RowLayout) -> int | None:
     min_row_count = _MIN_FILLER_ROW_COUNT if is_gap[0] else _MIN_LONG_TERM_COUNT
     has_gaps = 2 * is_gap.sum() >= max(4, is_usual.sum())
     return start if has_gaps and min(start, len(is_empty) - start) >= min_row_count else None
+
+
+def find_equal_filler_rows(layout: RowLayout) -> tuple[int, int] | None:
+    """Return the first and last index of equal rows of formulas, in any part of the table.
+
+    They lack the first cell and another one, which nearly all other rows have. An NA in the next
+    row confirms that they are records.
+    """
+    is_empty, is_first = np.concatenate(layout.empty_blocks), ~np.array(layout.is_repeated, bool)
+    lengths = np.diff(starts := np.flatnonzero(is_first), append=len(is_first))
+    is_long = lengths >= _MIN_LONG_TERM_COUNT
+    if len(records := is_empty[starts[~is_long]]) < _MIN_LONG_TERM_COUNT:
+        return None
+    is_gap = is_empty[starts] & (records.mean(axis=0) <= _MAX_USUAL_EMPTY_SHARE)
+    is_long &= ~np.array([*layout.has_na, 0], bool)[starts + lengths]
+    for index in np.flatnonzero(is_long & is_gap[:, 0] & (is_gap.sum(axis=1) >= 2))[:1]:
+        return int(starts[index]), int(starts[index] + lengths[index]) - 1
+    return None
 
 
 def find_summary_row(columns: Collection[NDArray[np.float64]], layout: RowLayout) -> int | None:
