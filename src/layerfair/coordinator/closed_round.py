@@ -15,6 +15,7 @@ from layerfair.aggregation.member_state import select_members
 from layerfair.aggregation.settings import Strategy
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Range, Snapshot
+from layerfair.protocol.receipts import TOO_FEW_UPDATES_REASON
 from layerfair.rounds import keys
 from layerfair.rounds.aborts import find_version_before_abort
 from layerfair.rounds.members import get_revoked_ids
@@ -37,7 +38,6 @@ from layerfair.storage.layout import ObjectReference
 # One report of a loss may come from a read that raced a repair.
 _LOSS_CONFIRMATION_COUNT = 3
 _LOSS_REASON = "this member's stored data was damaged on more than a minority of servers"
-_TOO_FEW_REASON = "fewer than min_updates of the round's updates could be applied"
 
 
 @dataclass(frozen=True)
@@ -112,7 +112,7 @@ async def read_closed_round(term: Term, state: RoundState, snapshot: Snapshot) -
         remaining = _remove_members(record, removal_reasons.keys())
         applied = plan_closed_round(remaining, checkpoint, updates).updates
         if len(applied) < int(record.round_settings.get("min_updates", 1)):
-            removal_reasons |= {update.member_id: _TOO_FEW_REASON for update in applied}
+            removal_reasons |= {update.member_id: TOO_FEW_UPDATES_REASON for update in applied}
     record = _remove_members(record, removal_reasons.keys())
     revisions = get_revision(snapshot, rejections_key), get_revision(snapshot, keys.REVOCATIONS)
     if newest := find_newest_result(snapshot):  # Publications delete those that are out of date.

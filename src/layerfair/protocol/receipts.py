@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import Literal
 
+TOO_FEW_UPDATES_REASON = "fewer than min_updates of the round's updates could be applied"
 ABORTED_ROUND_REASON = (
     "the round was aborted: no member scored its version before a rollback or model replacement"
 )

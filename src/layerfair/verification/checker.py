@@ -3,6 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 
+from layerfair.errors import ConfigurationError
 from layerfair.verification import (
     check_evaluations,
     check_release_reports,
@@ -52,6 +53,14 @@ _CHECKS = (
     check_responses.check_errors,
     check_responses.check_completion,
 )
+# The checks assume the first status's values.
+_FIXED_SETTINGS = (
+    "max_staleness",
+    "retained_versions",
+    "retained_releases",
+    "release_approval",
+    "report_visibility",
+)
 
 
 @dataclass(frozen=True)
@@ -68,11 +77,26 @@ class CheckResult:
     fault_gaps: list[FaultGap]
 
 
+def _check_fixed_settings(history: History) -> None:
+    initial = history.header["settings"]
+    for event in history.select_events("status", 200):
+        settings = event.response.get("settings") or initial
+        for name in _FIXED_SETTINGS:
+            if (value := settings.get(name)) != initial.get(name):
+                raise ConfigurationError(
+                    f"this history cannot be checked: {name} changed from {initial.get(name)!r} "
+                    f"to {value!r} during the run; repeat it with a new deployment"
+                )
+
+
 def check_history(history: History) -> CheckResult:
+    """Raise ConfigurationError if a changed setting may explain the violations."""
     violations = [violation for check in _CHECKS for violation in check(history)]
     replay = replay_rounds(history)
     if replay.violation:
         violations.append(replay.violation)
+    if violations:
+        _check_fixed_settings(history)
     receipts = [trace.final_receipt for trace in build_update_traces(history).values()]
     responses = sorted(f"{e.kind} {e.status} {e.code}".strip() for e in history.events)
     return CheckResult(
