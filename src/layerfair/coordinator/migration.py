@@ -23,9 +23,8 @@ logger = logging.getLogger(__name__)
 _COMPARED_KEYS = (keys.DEPLOYMENT, keys.PUBLISHED, keys.OPEN_ROUND, keys.AUDIT_COUNT)
 
 
-async def is_metadata_current(term: Term) -> bool:
-    """Return whether neither a bootstrap nor a migration is due. A failover waits for this read."""
-    snapshot = await term.metadata.read(keys.PUBLISHED, keys.DEPLOYMENT)
+def is_metadata_current(term: Term, snapshot: Snapshot) -> bool:
+    """Return whether `snapshot` has a published version, and this release's identity."""
     entry = snapshot.get(keys.PUBLISHED) and snapshot.get(keys.DEPLOYMENT)
     return bool(
         entry and check_stored_identity(term.config, entry.value, "the metadata").is_current

@@ -37,6 +37,7 @@ from layerfair.errors import LayerfairError, UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys, transitions
+from layerfair.rounds.records import OpenRound, Published, find_record, get_record
 from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rpc.succession import ConditionTimer
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
@@ -93,9 +94,6 @@ class Coordinator:
         self._ages = ages
         self._grams = GramMemory(term.schema)
         self._reader = RoundReader(term.metadata)
-        numbers = ages.open_round.build_report()[0], ages.published.build_report()[0]
-        if min(numbers) >= 0:  # The predecessor has reported them.
-            self._reader.expect_transition(*numbers)
         self._guard_check = GuardCheck(term, self._reader)
         self._precomputer = Precomputer(term, self._reader.metadata, self._create_job)
         self._round_servers = RoundServers()
@@ -120,13 +118,21 @@ class Coordinator:
             self._attempts.end_series(time.monotonic())
 
     async def _advance_rounds(self) -> None:
+        if not self._is_loaded.is_set():
+            await self._load_metadata()
+            self._is_loaded.set()
+        await get_first_result([self._follow_schedule(), self._detect_hang()])
+
+    async def _load_metadata(self) -> None:
+        """Bootstrap or migrate it if that is due. A failover waits for only one read."""
         term = self.term
-        is_checked = term.model_name != DEFAULT_MODEL or self._is_loaded.is_set()
-        if not (is_checked or await is_metadata_current(term)):
+        snapshot = await term.metadata.read(keys.PUBLISHED, keys.OPEN_ROUND, keys.DEPLOYMENT)
+        if term.model_name == DEFAULT_MODEL and not is_metadata_current(term, snapshot):
             await bootstrap_deployment(term)
             await migrate_metadata(term)
-        self._is_loaded.set()
-        await get_first_result([self._follow_schedule(), self._detect_hang()])
+        elif published := find_record(snapshot, keys.PUBLISHED, Published):
+            open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
+            self._reader.expect_transition(open_round.number, published.version)
 
     async def _detect_hang(self) -> None:
         """Raise UnavailableError if a step awaits something that has no timeout and never ends.
