@@ -63,3 +63,11 @@ def test_erased_id_is_in_no_file_of_the_metadata(tmp_path):
     paths = filter(Path.is_file, tmp_path.glob("servers/*/data/metadata/**/*"))
     names = {path.name for path in paths if b"member-003" in path.read_bytes()}
     check_promise(not names, f"{names} have the ID")
+
+
+@mark_known_issue("the estimate is an upper bound, so it would refuse deployments that work")
+def test_growth_of_a_single_model_is_refused_unless_it_fits(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        body = b'{"retained_versions": 1000000000000}'
+        status = RawApi(cluster.admin_kit).request("PATCH", "/v1/admin/settings", body).status
+    check_promise(status == 409, f"the change got {status}")
