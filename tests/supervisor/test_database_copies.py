@@ -16,6 +16,7 @@ from support.metadata_cluster import (
     POSTPONE_COMPARISONS,
     connect,
     connect_to_member,
+    fetch_report,
     prepare_snapshot,
     read_value,
     retry_until,
@@ -23,6 +24,7 @@ from support.metadata_cluster import (
     transfer_leadership,
     use_metadata_server,
     wait_for_log,
+    wait_for_reports,
     write_value,
 )
 
@@ -30,11 +32,17 @@ from layerfair.cluster.local import LocalServer, stop_servers
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
-from layerfair.supervisor.bolt_file import find_structural_damage
+from layerfair.supervisor.bolt_file import (
+    find_structural_damage,
+)
 from layerfair.supervisor.database_rebuild import rebuild_database
 from layerfair.supervisor.etcd_cluster import POSITIONS_PREFIX
 from layerfair.supervisor.etcd_process import get_database_path, list_snapshot_paths
-from layerfair.supervisor.key_repair import KeyChange, apply_changes, get_retained_database_path
+from layerfair.supervisor.key_repair import (
+    KeyChange,
+    apply_changes,
+    get_retained_database_path,
+)
 from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.scrub import RECHECK_SECONDS
 from layerfair.supervisor.stored_entries import scan_entries
@@ -80,22 +88,6 @@ def modify_value(server, original=ORIGINAL_VALUE, modified=MODIFIED_VALUE):
     with get_database_path(server.config).open("r+b") as file:
         for match in re.finditer(original, file.read()):
             os.pwrite(file.fileno(), modified, match.start())
-
-
-async def fetch_report(server):
-    peers = Peers(server.config)
-    try:
-        return await retry_until(lambda: peers._fetch_report(server.config.address))
-    finally:
-        await peers.close()
-
-
-async def wait_for_reports(servers, **expected_fields):
-    async def have_expected_fields():
-        reports = [await fetch_report(server) for server in servers]
-        return all(r.model_dump(include=set(expected_fields)) == expected_fields for r in reports)
-
-    await retry_until(have_expected_fields)
 
 
 async def wait_for_value(servers, expected_value):

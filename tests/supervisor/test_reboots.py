@@ -15,7 +15,9 @@ from support.cluster import copy_deployment, edit_file, start_cluster
 from support.commands import run_command
 from support.injection import wait_until_healthy
 from support.metadata_cluster import (
+    POSTPONE_COMPARISONS,
     POSTPONE_RECORDS,
+    connect_to_member,
     copy_disk,
     read_record,
     read_value,
@@ -24,6 +26,7 @@ from support.metadata_cluster import (
     start_servers,
     use_metadata_server,
     wait_for_log,
+    wait_for_reports,
     wait_until_recorded,
     write_value,
 )
@@ -175,20 +178,56 @@ async def test_witness_is_not_needed_after_the_next_quorum(start_metadata_cluste
     await start_servers([a, c])
 
 
+POSTPONE_POLLS = """
+import asyncio
+from layerfair.supervisor import peers, service
+service.PEER_POLL_INTERVAL_SECONDS = 3600
+# With no later poll, a request that times out on a busy machine would not be repeated.
+peers._NESTED_REQUEST_TIMEOUT = peers.REQUEST_TIMEOUT = peers.aiohttp.ClientTimeout(total=5)
+"""
+POSTPONE_LEADER_POLLS = """
+service._Supervisor._poll_leader = lambda *arguments: asyncio.Event().wait()
+"""
+
+
+async def restart_with_patch(server, patch):
+    """Return once the server has compared its database with a peer's."""
+    server.kill()
+    server.command[1:2] = ["-c", patch + POSTPONE_COMPARISONS]
+    await start_servers([server])
+    await wait_for_reports([server], database_state="verified")
+
+
 async def test_witness_is_not_needed_after_the_absent_server_has_returned(start_metadata_cluster):
     a, b, c = (cluster := await start_metadata_cluster(3)).servers
+    await restart_with_patch(b, POSTPONE_POLLS)
     await stop_with_witness(cluster)
-    await start_servers([c])
-    await wait_until_recorded(c, [c])  # It has then compared its database with the witness's.
+    await restart_with_patch(c, POSTPONE_POLLS + POSTPONE_LEADER_POLLS)
+    b.kill()
+    await start_servers([a])
+
+
+async def test_resumed_server_answers_for_the_witness_without_a_poll(start_metadata_cluster):
+    a, b, c = (await start_metadata_cluster(3)).servers
+    await restart_with_patch(b, POSTPONE_POLLS)
+    await restart_with_patch(c, POSTPONE_POLLS)
+    c.pause()
+    a.stop()
     token = read_record(a).latest_stop.tokens["server-2"]
     peers = Peers(b.config)  # It has no session, so its requests revoke no token.
+
+    async def has_lost_leader():
+        async with connect_to_member(b) as member:
+            return "leader" not in await member.gateway.read_status()
 
     async def has_received_revocation():
         report = (await peers.fetch_named_reports(["server-3"])).get("server-3")
         return report and token in report.revoked_tokens
 
-    try:  # The third server receives it with its next poll of the witness.
-        await retry_until(has_received_revocation, 3 * PEER_POLL_INTERVAL_SECONDS)
+    try:
+        await retry_until(has_lost_leader)
+        c.resume()
+        await retry_until(has_received_revocation)
     finally:
         await peers.close()
     b.kill()

@@ -18,6 +18,7 @@ from layerfair.supervisor.activation import create_metadata
 from layerfair.supervisor.disk import DiskRecord
 from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.leadership import EtcdLeadership
+from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.stores import open_local_etcd, open_metadata_store
 
 TIMEOUT_SECONDS = 120
@@ -129,6 +130,22 @@ async def wait_for_log(server, pattern):
     await asyncio.to_thread(
         wait_until, lambda: re.search(pattern, server.log_path.read_text()), TIMEOUT_SECONDS
     )
+
+
+async def fetch_report(server):
+    peers = Peers(server.config)
+    try:
+        return await retry_until(lambda: peers._fetch_report(server.config.address))
+    finally:
+        await peers.close()
+
+
+async def wait_for_reports(servers, **expected_fields):
+    async def have_expected_fields():
+        reports = [await fetch_report(server) for server in servers]
+        return all(r.model_dump(include=set(expected_fields)) == expected_fields for r in reports)
+
+    await retry_until(have_expected_fields)
 
 
 async def transfer_leadership(leader, follower):

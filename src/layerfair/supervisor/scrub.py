@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import shlex
 import time
@@ -65,7 +66,8 @@ class Scrubber:
         self.file_check = file_check
         self.provenance = provenance
         self.first_verified = asyncio.Event()
-        self.has_reached_quorum = False
+        self.quorum_time = -math.inf
+        """When the member last answered a read of a comparison."""
         self.digests = DigestTracker(config, store)
         self._is_digest_due = True
         self._unverified_count = 0
@@ -262,7 +264,7 @@ class Scrubber:
         check, inode = self.file_check, 0
         try:
             await self._store.read()
-            self.has_reached_quorum = True
+            self.quorum_time = time.monotonic()
             if await check.is_check_due() and await check.check_file():
                 return inode, Comparison(Outcome.CORRUPT)
             inode = self.provenance.read_inode() or 0

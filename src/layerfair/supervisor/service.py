@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import logging
+import math
 import os
 import shutil
 import subprocess
@@ -120,7 +121,7 @@ class _Supervisor:
         self._log_recorder: LogRecorder | None = None  # Likewise.
         self._quota: QuotaMaintainer | None = None  # Of the latest run of etcd.
         self._quota_stop_count = 0
-        self._has_leader = False
+        self._leaderless_time = -math.inf  # When the latest poll began, if it found no leader.
         self._restart_count = 0  # Of consecutive short runs.
         self._damage_report_count = 0
         self._damage: str | None = None  # Found by a scrub. The member's votes are still valid.
@@ -131,7 +132,7 @@ class _Supervisor:
 
     def _has_voted(self) -> bool:
         record, scrubber = self._disk.record, self._scrubber
-        has_quorum = self._has_leader and scrubber is not None and scrubber.has_reached_quorum
+        has_quorum = scrubber is not None and scrubber.quorum_time > self._leaderless_time
         return has_quorum and record is not None and record.is_voter
 
     def get_report(self) -> PeerReport:
@@ -156,7 +157,7 @@ class _Supervisor:
             unreachable_names=self._peers.unreachable_names,
             is_start_announced=self._disk.is_start_announced,
             marked_peer_names=self._disk.marked_peer_names,
-            has_reached_quorum=scrubber.has_reached_quorum if scrubber else False,
+            has_reached_quorum=scrubber is not None and scrubber.quorum_time > -math.inf,
             content_digest=scrubber.digests.read_digest() if scrubber else None,
             is_withdrawn=self._disk.is_withdrawn,
             has_database_space=bool(scrubber and self._quota and self._quota.has_space),
@@ -354,11 +355,18 @@ class _Supervisor:
                         self._condition.is_comparison_due = True
 
     async def _poll_leader(self, store: EtcdStore) -> NoReturn:
+        """Contact the peers after each election, since a witness then revokes its tokens."""
+        announced_term = None
         while True:
-            try:
-                self._has_leader = "leader" in await store.gateway.read_status()
-            except UnavailableError:
-                self._has_leader = False
+            start_time, status = time.monotonic(), {}
+            with suppress(UnavailableError):
+                status = await store.gateway.read_status()
+            self._leaderless_time = -math.inf if "leader" in status else start_time
+            term = status.get("raftTerm") if self._has_voted() else None
+            if term not in (None, announced_term):
+                with suppress(OSError):
+                    await self._peers.fetch_reports()
+            announced_term = term
             await sleep_until_tick(RECORD_INTERVAL_SECONDS)
 
     async def _announce_through_peers(self, record: DiskRecord, scrubber: Scrubber) -> None:
