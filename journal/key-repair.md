@@ -46,5 +46,5 @@ The repair now deletes the keys first.
 The retained file stays, and the servers answer 503, in these cases:
 
 - The copied file is malformed, which no transaction repairs, and its [rebuild](database-rebuild.md#limits) fails too.
-- The damaged key is newer than every retained file, or no server has a current digest.
+- The damaged key is newer than every retained file, or no server has a current digest, and that rebuild fails too.
 - The servers with a digest run 0.5.0, which does not know `cluster/repair`. The keys are restored, and the operator must accept the database.

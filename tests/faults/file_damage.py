@@ -15,6 +15,7 @@ PATTERN_BY_KIND = {
     "record": r"data/metadata/record\.json",
     "provenance": r"data/metadata/provenance-v1\.json",
     "content-digest": r"data/metadata/content-digest-v1\.json",
+    "checkpoint": r"data/metadata/checkpoint-v1\.json",
     "etcd-version": r"data/metadata/etcd-version-v1",
     "etcd-log": r"data/metadata/etcd/member/wal/\S+\.wal",
     "etcd-next-log": r"data/metadata/etcd/member/wal/\d\.tmp",
@@ -35,6 +36,7 @@ _TRANSIENT_PATTERN = "|".join(
         r"data/(metadata/)?\.[^/]+",
         r"data/metadata\.discarded/.+",
         r"data/metadata/retained-database-v1",  # Otherwise a hard link to "etcd-database".
+        r"data/metadata/(rebuilt|unused)-member-v1/.+",
         r"data/metadata/(unproven-peer|withdrawn)-v1-[-\d]+",  # Unused after the next quorum.
         r"data/metadata/etcd/member/(wal\.tmp/.+|wal/.+\.broken)",
         r"data/metadata/etcd/member/snap/(.+\.snap\.db|.+\.broken|tmp\d+|db\.tmp\..+)",

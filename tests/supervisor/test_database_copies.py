@@ -3,6 +3,8 @@
 import asyncio
 import os
 import re
+import signal
+from contextlib import suppress
 from itertools import groupby
 from mmap import PAGESIZE
 from pathlib import Path
@@ -11,7 +13,6 @@ import pytest
 from support.cluster import copy_deployment, wait_until
 from support.commands import run_command
 from support.etcd_versions import OLDER_ETCD, requires_older_etcd
-from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import (
     POSTPONE_COMPARISONS,
     connect,
@@ -32,10 +33,6 @@ from layerfair.cluster.local import LocalServer, stop_servers
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
-from layerfair.supervisor.bolt_file import (
-    find_structural_damage,
-)
-from layerfair.supervisor.database_rebuild import rebuild_database
 from layerfair.supervisor.etcd_cluster import POSITIONS_PREFIX
 from layerfair.supervisor.etcd_process import get_database_path, list_snapshot_paths
 from layerfair.supervisor.key_repair import (
@@ -52,6 +49,16 @@ ORIGINAL_VALUE, MODIFIED_VALUE = b"original value", b"modified value"
 POSTPONE_COMPACTIONS = """
 from layerfair.supervisor import etcd_process
 etcd_process._FIXED_FLAGS["auto-compaction-retention"] = "1h"
+"""
+DELAY_REBUILDS = """
+import asyncio
+from layerfair.supervisor import service
+wait_until_rebuildable = service.wait_until_rebuildable
+async def wait_for_file(config, *arguments):
+    while not (config.directory / "resume").exists():
+        await asyncio.sleep(0.05)
+    return await wait_until_rebuildable(config, *arguments)
+service.wait_until_rebuildable = wait_for_file
 """
 
 
@@ -349,6 +356,19 @@ def change_unread_page_header(server):
             os.pwrite(file.fileno(), b"\2", match.start() - match.start() % PAGESIZE + 16)
 
 
+async def start_until_malformed(server):
+    server.start()
+    await wait_for_log(server, "malformed")
+
+
+async def fetch_checked_report(server):
+    peers = Peers(server.config)
+    try:
+        return await retry_until(lambda: peers.fetch_checked_report(server.config.address))
+    finally:
+        await peers.close()
+
+
 async def spread_malformed_file(cluster, damage_database):
     """The leader does not know of its damage. The intact server is paused, and lags too far."""
     script = POSTPONE_COMPACTIONS + POSTPONE_COMPARISONS
@@ -356,15 +376,15 @@ async def spread_malformed_file(cluster, damage_database):
     await write_value(damaged, b"later value")
     intact.pause()
     damage_database(damaged)
-    lagging.start()
-    await wait_for_log(lagging, "malformed")
+    lagging.command[2] = DELAY_REBUILDS + script  # As if no log had the entries that it lacks.
+    await start_until_malformed(lagging)
     await asyncio.sleep(30)  # etcd keeps its log for that long after it has sent a snapshot.
     await force_snapshot_for_absent_servers(damaged)
     return servers
 
 
-async def assert_database_is_rebuilt(servers):
-    for server in servers:
+async def assert_database_is_rebuilt(servers, intact=None):
+    for server in (server for server in servers if server is not intact):
         await wait_for_log(server, "rebuilt this one|promoted to voter")
     await wait_for_reports(servers, database_state="verified", is_database_malformed=False)
     assert [await read_value(server, "receipt") for server in servers] == [ORIGINAL_VALUE] * 3
@@ -389,9 +409,9 @@ async def test_lagging_intact_database_survives_a_malformed_leader(start_metadat
     assert list_discarded(servers) == [damaged, lagging]
 
 
-@mark_known_issue("only the Raft log has a lost entry that is newer than every earlier file")
-async def test_entry_that_the_intact_database_lacks_survives_a_malformed_leader(
-    start_metadata_cluster,
+@pytest.mark.parametrize("is_malformed", [True, False], ids=["malformed", "well_formed"])
+async def test_entry_that_the_intact_database_lacks_survives_a_damaged_leader(
+    start_metadata_cluster, is_malformed
 ):
     cluster, script = await start_metadata_cluster(3), POSTPONE_COMPACTIONS + POSTPONE_COMPARISONS
     damaged, intact, lagging = servers = await stop_third_server(cluster, script)
@@ -403,17 +423,91 @@ async def test_entry_that_the_intact_database_lacks_survives_a_malformed_leader(
     await force_snapshot_for_absent_servers(damaged)
     for server in (damaged, lagging):
         server.kill()
-        change_receipt_revision(server, b"invoice")
+    for server in (damaged, lagging):
+        if is_malformed:  # A rebuild needs no peer's digest.
+            change_receipt_revision(server, b"invoice")
+            (server.config.metadata_directory / "content-digest-v1.json").unlink()
+        else:
+            modify_value(server, b"later value", b"wrong value")
     for server in servers:
         server.start()
-    await wait_for_log(intact, "malformed")
-    digests = [(await fetch_report(server)).content_digest for server in servers]
-    stop_servers(servers)
-    check_promise(
-        any(not find_structural_damage(get_database_path(server.config)) for server in servers)
-        or any(rebuild_database(s.config, digest) for s in servers for digest in digests if digest),
-        "no server has a well-formed database, or can rebuild one",
-    )
+    await wait_for_log(intact, "rebuilt this one")
+    for server in () if is_malformed else (damaged, lagging):
+        await wait_for_log(server, "--discard-database")
+        run_command(None, "server", server.config.directory, "--discard-database")
+    for server in (damaged, lagging):
+        await wait_for_log(server, "promoted to voter")
+    await wait_for_reports(servers, database_state="verified", is_database_malformed=False)
+    assert [await read_value(server, "invoice") for server in servers] == [b"later value"] * 3
+    assert list_discarded(servers) == [damaged, lagging]
+
+
+def clear_receipt_page(server):
+    """etcd crashes when it loads such a file, or compacts it."""
+    with get_database_path(server.config).open("r+b") as file:
+        for match in re.finditer(ORIGINAL_VALUE, file.read()):
+            os.pwrite(file.fileno(), bytes(PAGESIZE), match.start() - match.start() % PAGESIZE)
+
+
+async def test_intact_server_keeps_its_majority_if_a_page_stops_etcd_on_the_others(
+    start_metadata_cluster,
+):
+    cluster, script = await start_metadata_cluster(3), POSTPONE_COMPACTIONS + POSTPONE_COMPARISONS
+    damaged, intact, lagging = servers = await stop_third_server(cluster, script)
+    await write_value(damaged, b"later value")
+    os.kill(damaged.pid, signal.SIGSTOP)  # It would give up its leadership, and rejoin.
+    clear_receipt_page(damaged)
+    lagging.start()
+    await wait_for_log(lagging, "etcd exited")
+    lagging.pause()
+    async with connect_to_member(damaged) as member:
+        with suppress(UnavailableError):
+            body = {"revision": (await retry_until(member.read)).revision, "physical": True}
+            await member.gateway.call("kv/compaction", body, 60)
+    damaged.resume(), lagging.resume()
+    await assert_database_is_rebuilt(servers, intact)
+    assert "votes with an empty one" in damaged.log_path.read_text()
+    assert intact not in list_discarded(servers)
+
+
+async def test_rebuilt_databases_have_equal_counters(start_metadata_cluster):
+    """A member that has loaded a file without a superseded entry miscounts that key's versions."""
+
+    async def write_counters(marker=bytes(14)):
+        puts = {
+            f"counter/{index:03}": marker if index == 100 else bytes(99) for index in range(200)
+        }
+        async with connect_to_member(damaged) as member:
+            await retry_until(lambda: member.commit(Transaction(puts=puts)))
+
+    damaged, *others, first, second = servers = (await start_metadata_cluster(5)).servers
+    for server in servers:
+        server.kill()
+        server.command[1:2] = ["-c", DELAY_REBUILDS + POSTPONE_COMPACTIONS + POSTPONE_COMPARISONS]
+    await start_servers([damaged, *others])
+    await wait_for_reports([damaged, *others], database_state="verified")
+    for marker in (bytes(14), ORIGINAL_VALUE, bytes(14)):
+        await write_counters(marker)
+    await prepare_snapshot(damaged, *others)
+    os.kill(others[0].pid, signal.SIGSTOP)  # Its etcd still votes, so the leader stays.
+    hide_receipt_page(damaged)
+    await start_until_malformed(first)
+    await write_counters()
+    others[1].kill()
+    await start_until_malformed(second)
+    others[0].kill()
+    await fetch_checked_report(damaged)
+    await wait_for_reports([damaged], database_state="disputed")
+    for server in (first, second):
+        (server.config.directory / "resume").touch()
+    for server in (first, second):
+        await wait_for_log(server, "rebuilt this one")
+    await wait_for_reports([first, second], is_etcd_running=True, is_database_malformed=False)
+    assert await wait_for_comparisons([first, second]) == ["verified"] * 2
+    await start_servers(others)
+    await wait_for_log(damaged, "promoted to voter")
+    await wait_for_reports(servers, database_state="verified", is_database_malformed=False)
+    assert list_discarded(servers) == [damaged]
 
 
 @pytest.mark.parametrize(
@@ -440,11 +534,7 @@ async def test_keys_are_restored_if_etcd_has_rewritten_the_malformed_page(start_
     damaged, intact, lagging = servers = await spread_malformed_file(
         cluster, change_receipt_revision
     )
-    peers = Peers(intact.config)
-    try:
-        assert (await peers.fetch_checked_report(damaged.config.address)).is_database_malformed
-    finally:
-        await peers.close()
+    assert (await fetch_checked_report(damaged)).is_database_malformed
     for server in (damaged, lagging):
         change_receipt_revision(server)  # This undoes the change.
         modify_value(server)

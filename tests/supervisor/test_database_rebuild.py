@@ -1,116 +1,262 @@
-"""A malformed file is replaced only by one that matches a current digest."""
+"""A rebuild restores an earlier state and the whole Raft log, or changes nothing."""
 
+import asyncio
 import errno
 import itertools
 import multiprocessing
 import os
-from dataclasses import replace
 from mmap import PAGESIZE
 from types import SimpleNamespace
 
+import google_crc32c
 import pytest
 from support.known_issues import check_promise, mark_known_issue
 
 from layerfair.supervisor import database_rebuild
-from layerfair.supervisor.bolt_file import find_structural_damage, salvage_buckets
+from layerfair.supervisor.bolt_file import find_structural_damage, read_buckets
 from layerfair.supervisor.bolt_writer import write_buckets
-from layerfair.supervisor.content_digest import ContentDigest, DigestTracker, save_digest
-from layerfair.supervisor.database_rebuild import _select_digests, rebuild_database
-from layerfair.supervisor.etcd_process import get_database_path
-from layerfair.supervisor.key_repair import get_retained_database_path, sum_hashes
-from layerfair.supervisor.stored_entries import StoredEntry
+from layerfair.supervisor.content_digest import ContentDigest, DigestTracker
+from layerfair.supervisor.database_checkpoint import save_checkpoint
+from layerfair.supervisor.database_rebuild import finish_rebuild, rebuild_database
+from layerfair.supervisor.etcd_process import get_database_path, get_etcd_directory
+from layerfair.supervisor.key_repair import get_retained_database_path, retain_database
+from layerfair.supervisor.log_history import LogHistory, get_entry_id, read_log_history
+from layerfair.supervisor.provenance import Provenance
+from layerfair.supervisor.raft_log import (
+    ENTRY_RECORD,
+    METADATA_RECORD,
+    SNAPSHOT_RECORD,
+    STATE_RECORD,
+    encode_integers,
+    encode_segment,
+    read_log_extent,
+    write_segment,
+)
 
-ENTRIES = [StoredEntry(b"key-%03d" % n, bytes([n]) * 100, n) for n in range(1, 121)]
-DIGEST = ContentDigest(120, sum_hashes(ENTRIES), 1)
+CHECKPOINT_INDEX, SNAPSHOT_INDEX, LAST_INDEX = 80, 110, 120
+STATE = encode_integers(4, 7, LAST_INDEX - 1)  # The term, the vote and the commit index.
 
 
-def create_buckets(entries):
+def encode_revision(revision):
+    return revision.to_bytes(8) + b"_" + bytes(8)
+
+
+def create_buckets(revisions, **meta):
     rows = {
-        revision.to_bytes(8) + b"_" + bytes(8): b"\x0a\x07%b\x10%c\x18%c\x20\x01\x2a\x64%b"
-        % (key, revision, revision, value)
-        for key, value, revision in entries
+        encode_revision(n): b"\x0a\x07key-%03d\x10%c\x18%c\x20\x01\x2a\x64%b"
+        % (n, n, n, bytes(100))
+        for n in revisions
     }
-    return {b"key": rows, b"meta": {b"consistent_index": b"\1"}, b"lease": {}}
+    meta_rows = {name.encode(): value for name, value in meta.items()}
+    meta_rows.setdefault(b"consistent_index", max(revisions).to_bytes(8))
+    return {b"key": rows, b"meta": meta_rows, b"members": {b"1": b"server-1"}}
+
+
+EARLIER_BUCKETS = create_buckets(range(1, CHECKPOINT_INDEX + 1))
 
 
 def write_file(path, buckets):
+    """An existing file keeps its inode."""
     path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("wb") as file:
         write_buckets(file, buckets)
 
 
-def create_damaged_directory(directory, retained_entries, damaged_key, entries=ENTRIES):
+def clear_page(path, text):
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes(PAGESIZE), file.read().index(text) // PAGESIZE * PAGESIZE)
+
+
+def list_entries(term, first_index, last_index):
+    indexes = range(first_index, last_index + 1)
+    return [(ENTRY_RECORD, encode_integers(0, term, index)) for index in indexes]
+
+
+def list_snapshot(term, index):
+    return [(SNAPSHOT_RECORD, encode_integers(index, term))]
+
+
+HEADER = [(METADATA_RECORD, encode_integers(1, 2)), *list_snapshot(0, 0)]
+COMMITTED_LOG = list_entries(2, 1, 90) + list_entries(3, 91, LAST_INDEX)
+LOCAL_LOG = [
+    *HEADER,
+    *list_entries(2, 1, 95),  # The last five were never committed.
+    *list_snapshot(2, 50),
+    *list_snapshot(3, SNAPSHOT_INDEX),
+    *COMMITTED_LOG[SNAPSHOT_INDEX:],
+    (STATE_RECORD, STATE),
+]
+
+
+class LogPeers:
+    """Each peer is the list of its log's records."""
+
+    def __init__(self, *logs):
+        self.logs = logs
+
+    def list_others(self):
+        return list(self.logs)
+
+    async def fetch_entries(self, records, base_index, last_id):
+        await (history := LogHistory()).read_segment(encode_segment(records))
+        segment = history.find_entries(base_index, last_id).encode_segment()
+        await (received := LogHistory()).read_segment(segment)
+        return received.find_entries(base_index, last_id)
+
+
+PEERS = LogPeers(HEADER + COMMITTED_LOG)
+
+
+def create_member(directory, records=LOCAL_LOG, is_damaged=False):
     config = SimpleNamespace(metadata_directory=directory)
-    write_file(get_retained_database_path(config), create_buckets(retained_entries))
-    write_file(path := get_database_path(config), create_buckets(entries))
-    content = bytearray(path.read_bytes())
-    offset = content.index(damaged_key) // PAGESIZE * PAGESIZE
-    content[offset : offset + PAGESIZE] = bytes(PAGESIZE)
-    path.write_bytes(content)
+    write_segment(get_etcd_directory(config) / "member/wal", 3, encode_segment(records))
+    write_file(path := get_database_path(config), EARLIER_BUCKETS)
+    for term, index in ((2, 50), (3, SNAPSHOT_INDEX)):
+        content = encode_integers(google_crc32c.value(b"data")) + b"\x12\x04data"
+        path.with_name(f"{term:016x}-{index:016x}.snap").write_bytes(content)
+    retain_database(config, inode := path.stat().st_ino)
+    Provenance(config).save_changes()
+    save_checkpoint(config, ContentDigest(CHECKPOINT_INDEX, 1, inode), False, is_damaged)
     return config
+
+
+def receive_snapshot(config, damaged_text=b"key-040", revisions=range(1, 91), **meta):
+    """etcd writes the snapshot's index to the replaced file, which has later rows by then."""
+    path, index = get_database_path(config), SNAPSHOT_INDEX.to_bytes(8)
+    write_file(path, create_buckets(revisions, consistent_index=index, **meta))
+    path.unlink()
+    write_file(path, create_buckets(range(1, LAST_INDEX)))
+    clear_page(path, damaged_text)
+    return config
+
+
+def read_member_files(config):
+    paths = get_etcd_directory(config).rglob("*")
+    return {path: path.read_bytes().rstrip(b"\0") for path in paths if path.is_file()}
+
+
+async def assert_is_rebuilt(config):
+    assert find_structural_damage(get_database_path(config)) is None
+    assert read_buckets(get_database_path(config)) == EARLIER_BUCKETS
+    history = await read_log_history(get_etcd_directory(config))
+    (run,) = history.runs
+    assert (run.base_id, run.entries) == ((2, 50), [data for _, data in COMMITTED_LOG[50:]])
+    assert history.last_records[STATE_RECORD] == STATE
+    digest = ContentDigest(CHECKPOINT_INDEX, 1, get_database_path(config).stat().st_ino)
+    assert DigestTracker(config, None).read_digest() == digest
+    assert not Provenance(config).is_copy()
 
 
 @pytest.mark.parametrize("row_count", [0, 1, 2, 3, 20_000])
 def test_written_file_is_well_formed_and_complete(tmp_path, row_count):
     rows = {b"%09d" % n: bytes(9000 if n % 1000 == 1 else n % 300) for n in range(row_count)}
-    write_file(tmp_path / "db", buckets := create_buckets(ENTRIES) | {b"other": rows})
+    write_file(tmp_path / "db", buckets := EARLIER_BUCKETS | {b"other": rows})
     assert find_structural_damage(tmp_path / "db") is None
-    assert salvage_buckets(tmp_path / "db") == buckets
+    assert read_buckets(tmp_path / "db") == buckets
 
 
-def test_lost_page_is_restored_and_later_writes_stay(tmp_path):
-    config = create_damaged_directory(tmp_path, ENTRIES[:90], b"key-040")
-    assert rebuild_database(config, DIGEST)
-    assert find_structural_damage(get_database_path(config)) is None
-    assert salvage_buckets(get_database_path(config)) == create_buckets(ENTRIES)
+@pytest.mark.parametrize("damaged_text", [b"key-040", b"key-100", b"consistent_index", b"members"])
+async def test_rebuild_needs_no_page_of_the_malformed_file(tmp_path, damaged_text):
+    config = receive_snapshot(create_member(tmp_path), damaged_text)
+    extent = read_log_extent(get_etcd_directory(config))
+    assert await rebuild_database(config, PEERS, allows_placeholder=False)
+    await assert_is_rebuilt(config)
+    assert read_log_extent(get_etcd_directory(config)) >= extent
+
+
+async def test_gap_is_filled_from_several_logs(tmp_path):
+    """The first peer has entries of the same indexes, which were never committed."""
+    config = receive_snapshot(create_member(tmp_path))
+    peers = LogPeers(
+        HEADER + list_entries(2, 1, 130),
+        COMMITTED_LOG[99:],
+        list_snapshot(2, 90) + COMMITTED_LOG[90:100],
+        [],
+    )
+    assert await rebuild_database(config, peers, allows_placeholder=False)
+    await assert_is_rebuilt(config)
+
+
+async def test_log_continues_after_a_snapshot_that_etcd_has_ignored():
+    records = HEADER + list_entries(2, 1, 5) + list_snapshot(3, 99) + list_entries(3, 5, 6)
+    await (history := LogHistory()).read_segment(encode_segment(records))
+    entries = history.find_entries(3, (3, 6)).entries
+    assert list(map(get_entry_id, entries)) == [(2, 4), (3, 5), (3, 6)]
 
 
 @pytest.mark.parametrize(
-    ("retained_entries", "damaged_key", "digest"),
+    "case",
     [
-        (ENTRIES[:39], b"key-040", DIGEST),
-        ([e._replace(value=bytes(100)) for e in ENTRIES], b"key-040", DIGEST),
-        (ENTRIES, b"key-040", replace(DIGEST, revision=121)),
-        (ENTRIES, b"key-040", ContentDigest(119, sum_hashes(ENTRIES[:-1]), 1)),
-        (ENTRIES, b"consistent_index", DIGEST),
+        "no_peer",
+        "other_terms",
+        "no_snapshot_file",
+        "uncommitted_snapshot",
+        "no_checkpoint",
+        "retained_malformed",
+        "retained_known_damaged",
+        "retained_behind",
+        "retained_replaced",
+        "not_replaced",
     ],
-    ids=["retained_too_old", "retained_damaged", "file_behind", "digest_behind", "other_bucket"],
 )
-def test_file_stays_if_no_result_matches(tmp_path, retained_entries, damaged_key, digest):
-    config = create_damaged_directory(tmp_path, retained_entries, damaged_key)
-    content = get_database_path(config).read_bytes()
-    assert not rebuild_database(config, digest)
-    assert get_database_path(config).read_bytes() == content
+async def test_files_stay_if_a_part_is_missing(tmp_path, case):
+    records = [*LOCAL_LOG[:99], (STATE_RECORD, encode_integers(2, 7, 90))]
+    records = records if case == "uncommitted_snapshot" else LOCAL_LOG
+    config = create_member(tmp_path, records, is_damaged=case == "retained_known_damaged")
+    retained_path = get_retained_database_path(config)
+    if case != "not_replaced":
+        receive_snapshot(config, revisions=range(1, 70 if case == "retained_behind" else 91))
+    if case == "no_snapshot_file":
+        min(get_etcd_directory(config).rglob("*.snap")).write_bytes(b"damaged")
+        records = [record for record in LOCAL_LOG if record != HEADER[1]]
+        write_segment(get_etcd_directory(config) / "member/wal", 3, encode_segment(records))
+    elif case == "no_checkpoint":
+        (tmp_path / "checkpoint-v1.json").write_bytes(b"{}")
+    elif case == "retained_malformed":
+        clear_page(retained_path, b"key-010")
+    elif case == "retained_replaced":
+        write_file(tmp_path / "other", EARLIER_BUCKETS)
+        (tmp_path / "other").replace(retained_path)
+    peers = {"no_peer": LogPeers(), "other_terms": LogPeers(HEADER + list_entries(2, 1, 130))}
+    files = read_member_files(config)
+    assert not await rebuild_database(config, peers.get(case, PEERS), allows_placeholder=False)
+    assert read_member_files(config) == files
 
 
-def save_own_digest(config):
-    digest = replace(DIGEST, inode=get_database_path(config).stat().st_ino)
-    save_digest(config, digest)
-    return digest
+async def test_placeholder_keeps_the_log_the_members_and_the_malformed_file(tmp_path):
+    config = create_member(tmp_path, [*HEADER, *COMMITTED_LOG, (STATE_RECORD, STATE)])
+    clear_page(path := get_database_path(config), b"members")
+    content = path.read_bytes()
+    assert not await rebuild_database(config, LogPeers(), allows_placeholder=True)
+    assert "keys were discarded" in find_structural_damage(path)
+    assert b"server-1" in path.read_bytes()
+    assert get_retained_database_path(config).read_bytes() == content
+    history = await read_log_history(get_etcd_directory(config))
+    assert history.runs[0].entries == [data for _, data in COMMITTED_LOG]
+    assert history.last_records[STATE_RECORD] == STATE
 
 
-def test_full_disk_keeps_the_only_digest_that_permits_a_rebuild(tmp_path, monkeypatch):
+async def test_full_disk_changes_nothing(tmp_path, monkeypatch):
     def fail_write(*_):
         raise OSError(errno.ENOSPC, "no space")
 
-    config = create_damaged_directory(tmp_path, ENTRIES[:90], b"key-040")
-    digest = save_own_digest(config)
-    monkeypatch.setattr(database_rebuild, "write_buckets", fail_write)
+    files = read_member_files(config := receive_snapshot(create_member(tmp_path)))
+    monkeypatch.setattr(database_rebuild, "write_segment", fail_write)
     with pytest.raises(OSError, match="no space"):
-        rebuild_database(config, digest)
-    assert _select_digests([DigestTracker(config, None).read_digest()]) == [digest]
+        await rebuild_database(config, PEERS, allows_placeholder=False)
+    monkeypatch.undo()
+    assert read_member_files(config) == files
+    assert await rebuild_database(config, PEERS, allows_placeholder=False)
+    await assert_is_rebuilt(config)
 
 
 @pytest.mark.parametrize("is_after_call", [False, True])
 @pytest.mark.parametrize(
     ("function_name", "call_index"),
-    [("open", 0), ("open", 1), ("replace", 0), ("replace", 1), ("fsync", 0), ("fsync", 2)],
+    [("replace", 0), ("replace", 3), ("rename", 0), ("rename", 1), ("rename", 2), ("rmdir", 0)],
 )
-def test_crash_during_a_rebuild_leaves_a_digest_of_the_file(
-    tmp_path, function_name, call_index, is_after_call
-):
-    config = create_damaged_directory(tmp_path, ENTRIES[:90], b"key-040")
-    digest, function = save_own_digest(config), getattr(os, function_name)
+def test_crash_during_a_rebuild_loses_nothing(tmp_path, function_name, call_index, is_after_call):
+    config, function = receive_snapshot(create_member(tmp_path)), getattr(os, function_name)
     call_indexes = itertools.count()
 
     def call_or_exit(*arguments, **options):
@@ -118,29 +264,42 @@ def test_crash_during_a_rebuild_leaves_a_digest_of_the_file(
             return function(*arguments, **options)
         if is_after_call:
             function(*arguments, **options)
-        os._exit(0)
+        os._exit(9)
 
     def run_rebuild():
+        asyncio.run(rebuild_database(config, PEERS, allows_placeholder=False))
+
+    def run_until_crash():
         setattr(os, function_name, call_or_exit)
-        rebuild_database(config, digest)
+        run_rebuild()
 
-    (process := multiprocessing.get_context("fork").Process(target=run_rebuild)).start()
+    (process := multiprocessing.get_context("fork").Process(target=run_until_crash)).start()
     process.join()
-    database_rebuild.finish_rebuild(config)
-    (digest,) = _select_digests([DigestTracker(config, None).read_digest()])
-    rebuild_database(config, digest)
-    assert salvage_buckets(get_database_path(config)) == create_buckets(ENTRIES)
+    assert process.exitcode == 9
+    finish_rebuild(config)
+    if find_structural_damage(get_database_path(config)):
+        run_rebuild()
+    asyncio.run(assert_is_rebuilt(config))
 
 
-@mark_known_issue("the lost page's keys are searched for only as one run of the absent keys")
-def test_lost_page_is_restored_although_one_of_its_keys_was_deleted(tmp_path):
-    entries = [entry for entry in ENTRIES if entry.key != b"key-041"]
-    config = create_damaged_directory(tmp_path, ENTRIES[:90], b"key-040", entries)
-    is_rebuilt = rebuild_database(config, replace(DIGEST, value=sum_hashes(entries)))
-    check_promise(is_rebuilt, "the earlier file has every lost entry, and none is restored")
+async def rebuild_after_compaction(directory, revision):
+    compaction = {"scheduledCompactRev": encode_revision(revision)}
+    config = receive_snapshot(create_member(directory), **compaction)
+    return await rebuild_database(config, PEERS, allows_placeholder=False)
 
 
-def test_only_the_newest_digest_of_an_unreplaced_file_counts():
-    replaced, older = replace(DIGEST, inode=None), replace(DIGEST, revision=119)
-    assert _select_digests([None, older, replaced, DIGEST]) == [DIGEST]
-    assert _select_digests([older, replaced]) == []
+async def test_compaction_up_to_the_checkpoint_permits_a_rebuild(tmp_path):
+    assert await rebuild_after_compaction(tmp_path, CHECKPOINT_INDEX)
+
+
+@mark_known_issue("the compaction may have deleted entries that were live at the checkpoint")
+async def test_compaction_after_the_checkpoint_permits_a_rebuild(tmp_path):
+    is_rebuilt = await rebuild_after_compaction(tmp_path, CHECKPOINT_INDEX + 1)
+    check_promise(is_rebuilt, "the earlier file is intact, and is not used")
+
+
+@mark_known_issue("etcd deletes old segments, and only the log has the skipped entries")
+async def test_rebuild_needs_no_deleted_segment(tmp_path):
+    config, peers = receive_snapshot(create_member(tmp_path)), LogPeers(COMMITTED_LOG[100:])
+    is_rebuilt = await rebuild_database(config, peers, allows_placeholder=False)
+    check_promise(is_rebuilt, "the earlier file is intact, and is not used")

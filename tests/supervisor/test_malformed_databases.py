@@ -142,12 +142,21 @@ async def test_snapshot_of_a_running_malformed_leader_outvotes_nobody(start_meta
     assert not has_discarded(intact)
 
 
-async def test_two_malformed_databases_are_repaired_from_the_third(start_metadata_cluster):
+def clear_root_page(server):
+    """etcd cannot load such a file."""
+    with get_database_path(server.config).open("r+b") as file:
+        os.pwrite(file.fileno(), bytes(PAGE_BYTES), _BoltFile(file.fileno()).root_id * PAGE_BYTES)
+
+
+@pytest.mark.parametrize("damage_database", [hide_receipts, clear_root_page])
+async def test_two_malformed_databases_are_repaired_from_the_third(
+    start_metadata_cluster, damage_database
+):
     intact, *damaged = servers = (await start_metadata_cluster(3)).servers
     await write_receipts(servers)
     stop_servers(servers)
     for server in damaged:
-        hide_receipts(server)
+        damage_database(server)
     for server in servers:
         server.start()
     for server in damaged:

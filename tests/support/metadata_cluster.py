@@ -148,13 +148,14 @@ async def wait_for_reports(servers, **expected_fields):
     await retry_until(have_expected_fields)
 
 
-async def transfer_leadership(leader, follower):
-    """Make `leader` lead. No other server than these two may run."""
+async def transfer_leadership(leader, *followers):
+    """Make `leader` lead. No other server than these may run."""
     names = [server.name for server in leader.config.servers]
     leader_index = leader.config.server_index
 
     async def take_leadership():
-        if (await leadership.read_status()).leader_index != leader_index:
+        current_index = (await leadership.read_status()).leader_index
+        for follower in (item for item in followers if item.config.server_index == current_index):
             async with connect_to_member(follower) as other:
                 await EtcdLeadership(other.gateway, names).transfer_leadership(leader_index)
         return (await leadership.read_status()).leader_index == leader_index
@@ -164,7 +165,7 @@ async def transfer_leadership(leader, follower):
         await retry_until(take_leadership)
 
 
-async def prepare_snapshot(leader, follower):
+async def prepare_snapshot(leader, *followers):
     """Make `leader` lead, and send its database to a server that was stopped before this call."""
     directory = get_database_path(leader.config).parent
     async with connect_to_member(leader) as store:
@@ -172,7 +173,7 @@ async def prepare_snapshot(leader, follower):
             body = {"key": "/w=="}
             requests = (store.gateway.call("kv/deleterange", body, 60) for _ in range(50))
             await asyncio.gather(*requests, return_exceptions=True)
-    await transfer_leadership(leader, follower)
+    await transfer_leadership(leader, *followers)
 
 
 def copy_disk(server):

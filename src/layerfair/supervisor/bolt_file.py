@@ -5,6 +5,7 @@ import re
 import struct
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from itertools import starmap
 from pathlib import Path
 
 from layerfair.supervisor.raft_log import decode_message, decode_varint
@@ -15,6 +16,8 @@ BRANCH_ELEMENT = struct.Struct("<IIQ")  # Key offset, key size, child page.
 LEAF_ELEMENT = struct.Struct("<IIII")  # Flags, key offset, key size, value size.
 BUCKET_HEADER = struct.Struct("<Q8x")  # The root page, or 0 if that page follows inline.
 BRANCH_FLAG, LEAF_FLAG = 1, 2
+PLACEHOLDER_BUCKET = b"layerfair-placeholder"
+"""Marks a file that lacks its keys, and every snapshot of it. etcd ignores this bucket."""
 _MAX_TREE_DEPTH = 16
 _MAX_PAGE_BYTES = 2**27
 _VARINT = rb"[\x80-\xff]{0,9}[\x00-\x7f]"
@@ -144,24 +147,6 @@ class _BoltFile:
             else:
                 yield key, value, is_bucket
 
-    def salvage_rows(self, bucket: bytes) -> Rows:
-        """Return the valid rows of the bucket `key` that readable pages lead to."""
-        (root_id,) = BUCKET_HEADER.unpack_from(bucket)
-        rows, page_ids, visited_ids = {}, [root_id], set()
-        while page_ids:
-            if (page_id := page_ids.pop()) in visited_ids:
-                continue
-            visited_ids.add(page_id)
-            with suppress(struct.error, _MalformedError):
-                page = self._read_page(page_id) if page_id else bucket[BUCKET_HEADER.size :]
-                for key, value, _ in _list_elements(page):
-                    with suppress(IndexError):
-                        if isinstance(value, int):
-                            page_ids.append(value)
-                        elif _is_revision_valid(key, value):
-                            rows[key] = value
-        return rows
-
     def list_buckets(self) -> dict[bytes, bytes]:
         entries = self._walk_tree(self._read_page(self.root_id)) if self.root_id else ()
         return {name: bucket for name, bucket, is_bucket in entries if is_bucket}
@@ -215,18 +200,25 @@ def read_entries(path: Path) -> list[tuple[bytes, bytes, int]]:
         return []
 
 
-def salvage_buckets(path: Path) -> Buckets:
-    """Skip the malformed pages and rows of the bucket `key`. Nothing if another one has any."""
-    try:
-        with path.open("rb") as file:
-            database = _BoltFile(file.fileno())
-            headers = database.list_buckets()
-            buckets = {b"key": database.salvage_rows(headers.pop(b"key"))}
-            for name, header in headers.items():
-                buckets[name] = {key: value for key, value, _ in database.walk_bucket(header)}
-            return buckets if b"meta" in buckets else {}
-    except (FileNotFoundError, LookupError, struct.error, _MalformedError):
-        return {}
+def read_buckets(path: Path, has_all_rows: bool = True) -> Buckets:
+    """Return those of one transaction, or nothing if the file is absent or malformed.
+
+    Without `has_all_rows`, the bucket `key` has only its last row, so a running etcd rarely commits
+    during the read.
+    """
+    start_keys = {} if has_all_rows else {b"key": b"\xff"}
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        while True:
+            database, buckets, is_valid = _BoltFile(file.fileno()), Buckets(), False
+            with suppress(LookupError, struct.error, _MalformedError):
+                for name, header in database.list_buckets().items():
+                    rows = database.walk_bucket(header, start_keys.get(name, b""))
+                    buckets[name] = {key: value for key, value, _ in rows}
+                is_complete = b"meta" in buckets and PLACEHOLDER_BUCKET not in buckets
+                is_valid = is_complete and all(starmap(_is_revision_valid, buckets[b"key"].items()))
+            if not database.is_outdated():
+                return buckets if is_valid else {}
+    return {}
 
 
 def _check_buckets(database: _BoltFile, checked_keys: dict[bytes, bytes]) -> None:
@@ -234,6 +226,8 @@ def _check_buckets(database: _BoltFile, checked_keys: dict[bytes, bytes]) -> Non
     buckets = database.list_buckets()
     if (b"key" in buckets) != (b"meta" in buckets):  # etcd creates them in one transaction.
         raise _MalformedError("a bucket is missing")
+    if PLACEHOLDER_BUCKET in buckets:
+        raise _MalformedError("its keys were discarded")
     for name, bucket in buckets.items():
         for key, value, is_bucket in database.walk_bucket(bucket, checked_keys.get(name, b"")):
             if name == b"key" and (is_bucket or not _is_revision_valid(key, value)):

@@ -97,7 +97,7 @@ class Evidence:
         return bool(self.list_peers(*SIMILAR) and self.count_missing_votes(*SIMILAR))
 
     def is_similar_only_to_malformed(self) -> bool:
-        """This file may be rebuilt, or a copy made after etcd had rewritten the damaged page."""
+        """This file may be intact, or a copy made after etcd had rewritten the damaged page."""
         has_other_evidence = self.list_peers(*SIMILAR, *_SETTLED)
         return bool(self.list_peers(Relation.SAME_AS_MALFORMED)) and not has_other_evidence
 

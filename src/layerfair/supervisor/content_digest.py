@@ -17,7 +17,6 @@ from pydantic import ValidationError
 
 from layerfair._support.checksummed_json import add_checksum, read_json_file
 from layerfair._support.concurrency import get_first_result
-from layerfair._support.files import sync_path
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
@@ -82,10 +81,6 @@ def save_digest(config: ServerConfig, digest: ContentDigest | None) -> None:
         open(os.open(_get_digest_path(config), os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file,
     ):
         file.write(content.ljust(_FILE_BYTES))
-
-
-def sync_digest(config: ServerConfig) -> None:
-    sync_path(_get_digest_path(config))
 
 
 def load_digest(config: ServerConfig) -> ContentDigest | None:

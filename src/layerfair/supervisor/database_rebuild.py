@@ -1,85 +1,58 @@
-"""Rebuilds the local database file once snapshots have left only malformed ones.
+"""Replaces a damaged database by an earlier state, on which etcd then replays the Raft log.
 
-The readable rows are completed from the retained file, and the result is installed only if it
-matches a content digest. The Raft log and the applied index stay, so the member keeps its vote.
+The entries that a snapshot has skipped come from the peers' logs. The member keeps its ID, its
+term, its vote and its last entry, so the rules for old disks are unchanged.
 See journal/database-rebuild.md.
 """
 
 import asyncio
 import logging
-from collections.abc import Collection, Mapping
+import shutil
+from collections.abc import Mapping
 from contextlib import suppress
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 
-from layerfair._support.files import stage_file, sync_path
-from layerfair._support.quorum import get_minority_count
+from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.files import create_directory, replace_file, stage_file, sync_path
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
-from layerfair.supervisor.bolt_file import (
-    Buckets,
-    Rows,
-    decode_row,
-    find_structural_damage,
-    list_live_entries,
-    salvage_buckets,
-)
+from layerfair.supervisor.bolt_file import PLACEHOLDER_BUCKET, Buckets
 from layerfair.supervisor.bolt_writer import write_buckets
-from layerfair.supervisor.content_digest import (
-    ContentDigest,
-    DigestTracker,
-    load_digest,
-    save_digest,
-    sync_digest,
-)
+from layerfair.supervisor.content_digest import save_digest
+from layerfair.supervisor.database_checkpoint import Checkpoint, load_checkpoint, read_retained_rows
 from layerfair.supervisor.etcd_cluster import commit_barrier
-from layerfair.supervisor.etcd_process import get_database_path
-from layerfair.supervisor.key_repair import get_retained_database_path, plan_repair, sum_hashes
+from layerfair.supervisor.etcd_process import get_etcd_directory, list_snapshot_paths
+from layerfair.supervisor.log_history import LogHistory, get_snapshot_id, read_log_history
 from layerfair.supervisor.peers import PeerReport, Peers
-from layerfair.supervisor.stored_entries import StoredEntry
+from layerfair.supervisor.provenance import Provenance
+from layerfair.supervisor.raft_log import (
+    ENTRY_RECORD,
+    METADATA_RECORD,
+    SNAPSHOT_RECORD,
+    STATE_RECORD,
+    encode_segment,
+    is_snapshot_intact,
+    list_segments,
+    write_segment,
+)
 
-_POLL_INTERVAL_SECONDS = 1.0
-_MAX_RETRY_DELAY_SECONDS = 60.0
+_FIRST_RETRY_DELAY_SECONDS = 1.0
+_MAX_RETRY_DELAY_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
 
 
-def _index_entries(rows: Rows) -> dict[bytes, StoredEntry]:
-    return {entry[0]: StoredEntry(*entry) for entry in list_live_entries(sorted(rows.items()))}
-
-
-def _restore_rows(rows: Rows, retained_rows: Rows, digest_value: int) -> Rows:
-    changes = plan_repair(_index_entries(retained_rows), _index_entries(rows), digest_value)
-    changed_keys = {change.key for change in changes}
-    originals = {change.original for change in changes}
-    return {
-        revision: message
-        for revision, message in rows.items()
-        if decode_row(revision, message)[0] not in changed_keys
-    } | {row[0]: row[1] for row in retained_rows.items() if decode_row(*row) in originals}
-
-
-def _plan_rebuild(config: ServerConfig, digest: ContentDigest) -> Buckets | None:
-    """Return contents that match `digest`, or None if there are none or the file is well-formed."""
-    path = get_database_path(config)
-    if not find_structural_damage(path) or not (buckets := salvage_buckets(path)):
-        return None
-    retained_rows = salvage_buckets(get_retained_database_path(config)).get(b"key", {})
-    rows = _restore_rows(buckets[b"key"], retained_rows, digest.value)
-    # etcd resumes at the later of these two revisions.
-    last_revision = max([*rows, buckets[b"meta"].get(b"finishedCompactRev", b"")])
-    contents = int.from_bytes(last_revision[:8]), sum_hashes(_index_entries(rows).values())
-    return buckets | {b"key": rows} if contents == (digest.revision, digest.value) else None
-
-
-def _select_digests(digests: Collection[ContentDigest | None]) -> list[ContentDigest]:
-    """An older digest misses the later writes, and that of a replaced file may have its damage."""
-    revision = max((digest.revision for digest in digests if digest), default=0)
-    return [digest for digest in digests if digest and digest.inode and digest.revision == revision]
+@dataclass(frozen=True)
+class _RebuildPlan:
+    checkpoint: Checkpoint
+    buckets: Buckets
+    snapshot_files: dict[str, bytes]
+    records: list[tuple[int, bytes]]
 
 
 async def has_well_formed_peer(peers: Peers, reports: Mapping[str, PeerReport]) -> bool:
-    """Return whether a rejoin, which discards the digest and the retained file, has a source.
+    """Return whether a rejoin, which discards the log and the retained file, has a source.
 
     A voter may not know of its damage yet, and a lagging one is about to receive a snapshot. So
     only a check of its file after a barrier counts.
@@ -95,59 +68,144 @@ async def has_well_formed_peer(peers: Peers, reports: Mapping[str, PeerReport]) 
     return False
 
 
-async def wait_until_rebuildable(
-    config: ServerConfig, peers: Peers, tracker: DigestTracker
-) -> ContentDigest:
-    """Return the digest for `rebuild_database`, once no running peer can supply a database."""
-    retry_delay = _POLL_INTERVAL_SECONDS
+def _find_snapshot(
+    config: ServerConfig, history: LogHistory, applied_index: int
+) -> tuple[bytes, dict[str, bytes]] | None:
+    """Return the record and the file of the last snapshot from which etcd can reach the index."""
+    paths = {path.name: path for path in list_snapshot_paths(config)}
+    for record in reversed(history.snapshots):
+        term, index = get_snapshot_id(record)
+        if index == 0:
+            return record, {}
+        path = paths.get(f"{term:016x}-{index:016x}.snap")
+        if index <= applied_index and path and is_snapshot_intact(content := path.read_bytes()):
+            return record, {path.name: content}
+    return None
+
+
+async def _collect_entries(
+    peers: Peers, history: LogHistory, base_index: int
+) -> list[bytes] | None:
+    """Return the local log from `base_index` on, or None if no reachable peer can fill a gap."""
+    first_id, entries = history.get_last_id(), list[bytes]()
+    while first_id and first_id[1] > base_index:
+        run, servers = history.find_entries(base_index, first_id), peers.list_others()
+        while servers and not run.entries:
+            run = await peers.fetch_entries(servers.pop(), base_index, first_id)
+        first_id, entries = run.base_id if run.entries else None, run.entries + entries
+    return entries if first_id else None
+
+
+async def _plan_rebuild(
+    config: ServerConfig, peers: Peers, allows_placeholder: bool
+) -> _RebuildPlan | None:
+    if (checkpoint := await asyncio.to_thread(load_checkpoint, config)) is None:
+        return None
+    buckets = checkpoint.decode_buckets()
+    if (rows := await asyncio.to_thread(read_retained_rows, config, checkpoint)) is not None:
+        buckets[b"key"] = rows
+    elif allows_placeholder:
+        buckets |= {b"key": {}, PLACEHOLDER_BUCKET: {}}
+    else:
+        return None
+    history = await read_log_history(get_etcd_directory(config))
+    applied_index = int.from_bytes(buckets[b"meta"].get(b"consistent_index", b""))
+    if not (found := await asyncio.to_thread(_find_snapshot, config, history, applied_index)):
+        return None
+    snapshot, snapshot_files = found
+    if (entries := await _collect_entries(peers, history, get_snapshot_id(snapshot)[1])) is None:
+        return None
+    records = [
+        (METADATA_RECORD, history.last_records[METADATA_RECORD]),
+        (SNAPSHOT_RECORD, snapshot),
+        *((ENTRY_RECORD, entry) for entry in entries),
+        (STATE_RECORD, history.last_records[STATE_RECORD]),
+    ]
+    return _RebuildPlan(checkpoint, buckets, snapshot_files, records)
+
+
+async def request_database_checks(peers: Peers) -> None:
+    """The sender of a malformed snapshot then gives up its leadership, and answers no request."""
+    with suppress(OSError):
+        voters = peers.list_voters(await peers.fetch_reports())
+        await gather_or_cancel(map(peers.fetch_checked_report, voters))
+
+
+async def wait_until_rebuildable(config: ServerConfig, peers: Peers) -> None:
+    """Return once `rebuild_database` is likely to succeed, so that etcd should stop."""
+    await request_database_checks(peers)
+    retry_delay = _FIRST_RETRY_DELAY_SECONDS
     while True:
-        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        with suppress(OSError):
-            reports = await peers.fetch_reports()
-            voters = [reports[voter.name] for voter in peers.list_voters(reports)]
-            has_majority = len(voters) >= get_minority_count(len(peers.servers))
-            if has_majority and all(report.is_database_malformed for report in voters):
-                reported_digests = [report.content_digest for report in voters]
-                for digest in _select_digests([tracker.read_digest(), *reported_digests]):
-                    if await asyncio.to_thread(_plan_rebuild, config, digest):
-                        return digest
-                await asyncio.sleep(retry_delay)
-                retry_delay = min(2 * retry_delay, _MAX_RETRY_DELAY_SECONDS)
+        with suppress(OSError):  # etcd can delete a file meanwhile.
+            if await _plan_rebuild(config, peers, allows_placeholder=False):
+                return
+        await asyncio.sleep(retry_delay)
+        retry_delay = min(2 * retry_delay, _MAX_RETRY_DELAY_SECONDS)
 
 
-def _get_rebuilt_path(config: ServerConfig) -> Path:
-    return config.metadata_directory / "rebuilt-database-v1"
+def _get_rebuilt_directory(config: ServerConfig) -> Path:
+    return config.metadata_directory / "rebuilt-member-v1"
 
 
-def rebuild_database(config: ServerConfig, digest: ContentDigest) -> bool:
-    """Return whether the file was replaced. etcd must not be running.
+def _get_unused_directory(config: ServerConfig) -> Path:
+    """Holds the new files until they are complete, and the old ones until they are deleted."""
+    return config.metadata_directory / "unused-member-v1"
 
-    The local digest may be the only one with an inode, so it never loses that inode. Saving it with
-    the new file's inode commits the rebuild.
+
+def _write_member(config: ServerConfig, plan: _RebuildPlan, directory: Path) -> None:
+    create_directory(directory / "snap")
+    with stage_file(directory / "snap/db") as path:
+        path.touch(0o600)
+        with path.open("wb") as file:
+            write_buckets(file, plan.buckets)
+    for name, content in plan.snapshot_files.items():
+        replace_file(directory / "snap" / name, content)
+    # An earlier name would look like a truncated log. See `read_log_extent`.
+    sequence = int(list_segments(get_etcd_directory(config))[-1].name[:16], 16) + 1
+    write_segment(directory / "wal", sequence, encode_segment(plan.records))
+
+
+def _install_plan(config: ServerConfig, plan: _RebuildPlan) -> None:
+    """The rename commits the rebuild. The digest and the provenance hold only for the new inode."""
+    directory, checkpoint = _get_unused_directory(config), plan.checkpoint
+    try:
+        _write_member(config, plan, directory)
+        if PLACEHOLDER_BUCKET not in plan.buckets:
+            inode, provenance = (directory / "snap/db").stat().st_ino, Provenance(config)
+            save_digest(config, checkpoint.digest and replace(checkpoint.digest, inode=inode))
+            provenance.set_independent_inode(None if checkpoint.is_copy else inode)
+            provenance.save_changes()
+        sync_path(directory.rename(_get_rebuilt_directory(config)).parent)
+    finally:
+        finish_rebuild(config)
+
+
+def finish_rebuild(config: ServerConfig) -> None:
+    """Install a committed rebuild, and delete any other. Call this before etcd's files are read."""
+    member_directory, unused = get_etcd_directory(config) / "member", _get_unused_directory(config)
+    if (rebuilt_directory := _get_rebuilt_directory(config)).exists():
+        if member_directory.exists():
+            member_directory.rename(unused)
+        rebuilt_directory.rename(member_directory)
+        sync_path(member_directory.parent)
+        sync_path(config.metadata_directory)
+    shutil.rmtree(unused, ignore_errors=True)
+
+
+async def rebuild_database(config: ServerConfig, peers: Peers, allows_placeholder: bool) -> bool:
+    """Return whether the database is intact again. etcd must not be running.
+
+    With `allows_placeholder`, a member without an intact earlier file gets one without keys, which
+    counts as malformed. It can then vote, which the intact members may need in order to replace it.
     """
-    if (buckets := _plan_rebuild(config, digest)) is None:
+    if (plan := await _plan_rebuild(config, peers, allows_placeholder)) is None:
         return False
-    with stage_file(path := _get_rebuilt_path(config)) as staged_path:
-        staged_path.touch(0o600)
-        with staged_path.open("wb") as file:
-            write_buckets(file, buckets)
-    save_digest(config, replace(digest, inode=path.stat().st_ino))
-    return finish_rebuild(config)
-
-
-def finish_rebuild(config: ServerConfig) -> bool:
-    """Install a committed rebuild and return True, or delete another. Call before etcd starts."""
-    if not (path := _get_rebuilt_path(config)).exists():
+    await asyncio.to_thread(_install_plan, config, plan)
+    if PLACEHOLDER_BUCKET in plan.buckets:
+        logger.error("etcd cannot run on its malformed database; it now votes with an empty one")
         return False
-    if (digest := load_digest(config)) is None or digest.inode != path.stat().st_ino:
-        path.unlink()
-        return False
-    sync_digest(config)
-    sync_path(path.replace(get_database_path(config)).parent)
-    sync_path(path.parent)
     logger.error(
-        "the etcd databases of all running servers were malformed; rebuilt this one at revision "
-        "%d. Check the machines' disks and memory",
-        digest.revision,
+        "a snapshot has supplied a damaged etcd database; rebuilt this one from its earlier file "
+        "and the Raft log. Check the machines' disks and memory"
     )
     return True

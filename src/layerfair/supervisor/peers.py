@@ -35,6 +35,7 @@ from layerfair.supervisor.content_digest import ContentDigest
 from layerfair.supervisor.disk import DiskRecord
 from layerfair.supervisor.etcd_process import get_etcd_directory, get_peer_listen_port, has_raft_log
 from layerfair.supervisor.etcd_versions import PeerVersions, parse_version
+from layerfair.supervisor.log_history import EntryId, EntryRun, LogHistory, read_log_history
 from layerfair.supervisor.raft_log import LogTerms, read_log_terms
 from layerfair.supervisor.session_tokens import Session, SessionTokens, TokenIssuer
 from layerfair.supervisor.stores import get_local_host
@@ -50,6 +51,7 @@ REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
 _NESTED_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=0.8)  # The peer waits for its reply.
 HASH_TIMEOUT = aiohttp.ClientTimeout(total=600, connect=1.5)
 _LOG_TERMS_TIMEOUT = aiohttp.ClientTimeout(total=60, connect=1.5)
+_LOG_ENTRIES_TIMEOUT = aiohttp.ClientTimeout(total=600, connect=1.5, sock_read=60)
 _PROBE_INTERVAL_SECONDS = 1.0
 _EMPTY_REPORT_LIFETIME_SECONDS = 5.0
 
@@ -154,8 +156,8 @@ async def serve_report(
 ) -> AsyncIterator[None]:
     """A request with the parameter `revision` calls `record_revision`, and gets no report.
 
-    One with `log_terms` gets those of the Raft log instead. One with `check_database` calls that
-    function before it gets the report.
+    One with `log_terms` gets those of the Raft log instead, and one with `log_entries` a segment.
+    One with `check_database` calls that function before it gets the report.
     """
     token_issuer = TokenIssuer()
 
@@ -163,6 +165,7 @@ async def serve_report(
         try:
             message = _PeerMessage.model_validate_json(await request.read() or b"{}")
             revision = int(request.query.get("revision", 0))
+            base_index, term, index = map(int, request.query.get("log_entries", "0-0-0").split("-"))
         except (ValueError, ConnectionError):
             return web.Response(status=400)
         connection = request.get_extra_info("ssl_object")  # None if it was closed meanwhile.
@@ -177,6 +180,12 @@ async def serve_report(
         if "log_terms" in request.query:
             with suppress(OSError):  # etcd can delete a segment meanwhile.
                 return web.json_response(await read_log_terms(get_etcd_directory(config)))
+            return web.Response(status=503)
+        if index:
+            with suppress(OSError):
+                history = await read_log_history(get_etcd_directory(config))
+                run = history.find_entries(base_index, (term, index))
+                return web.Response(body=await asyncio.to_thread(run.encode_segment))
             return web.Response(status=503)
         if revision:
             try:
@@ -387,6 +396,20 @@ class Peers:
                 terms = TypeAdapter(tuple[tuple[tuple[int, int], ...], int])
                 return LogTerms(*terms.validate_json(await reply.read()))
         return LogTerms()
+
+    async def fetch_entries(
+        self, server: ServerAddress, base_index: int, last_id: EntryId
+    ) -> EntryRun:
+        """Run `LogHistory.find_entries` on a peer. An earlier release's report has no entries."""
+        url = format_url(server.host, server.supervisor_port)
+        query = {"log_entries": "-".join(map(str, (base_index, *last_id)))}
+        message, history = _PeerMessage(deployment_id=self.deployment_id), LogHistory()
+        with suppress(aiohttp.ClientError, OSError):
+            async with self._session.get(
+                url, params=query, data=message.model_dump_json(), timeout=_LOG_ENTRIES_TIMEOUT
+            ) as reply:
+                await history.read_segment(await reply.read())
+        return history.find_entries(base_index, last_id)
 
     async def fetch_database_hash(
         self, server: ServerAddress, revision: int

@@ -5,7 +5,7 @@ etcd takes a damaged or missing end of the log for a torn write, and silently dr
 
 import asyncio
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
@@ -16,8 +16,8 @@ from layerfair._support.files import create_directory, delete_file, stage_file, 
 
 _FRAME_HEADER_BYTES = 8
 _SEGMENT_BYTES = 64_000_000
-_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 1, 2, 3, 4, 5
-_INDEX_FIELD_BY_RECORD = {_ENTRY_RECORD: 3, _SNAPSHOT_RECORD: 1}
+METADATA_RECORD, ENTRY_RECORD, STATE_RECORD, _CHECKSUM_RECORD, SNAPSHOT_RECORD = 1, 2, 3, 4, 5
+_INDEX_FIELD_BY_RECORD = {ENTRY_RECORD: 3, SNAPSHOT_RECORD: 1}
 _TERM_FIELD, _COMMIT_FIELD = 2, 3
 _RECORDS_PER_YIELD = 1000
 _PAGE_BYTES = 4096
@@ -104,36 +104,36 @@ class LogTerms(NamedTuple):
         return bool(own_term and other_term) and own_term != other_term
 
 
-class _LogReader:
+class LogReader:
     """Follows the running CRC-32C through consecutive segments."""
 
     def __init__(self) -> None:
         self._checksum: int | None = None
-        self._last_records: dict[int, bytes] = {}
+        self.last_records: dict[int, bytes] = {}
         self.offset = 0
         """In the current segment, after the last valid record."""
 
     def get_last_index(self) -> int:
         return max(
-            decode_message(self._last_records.get(record_type, b""))[0].get(field, 0)
+            decode_message(self.last_records.get(record_type, b""))[0].get(field, 0)
             for record_type, field in _INDEX_FIELD_BY_RECORD.items()
         )
 
     def get_last_term(self) -> int:
         return max(
-            decode_message(self._last_records.get(record_type, b""))[0].get(_TERM_FIELD, 0)
+            decode_message(self.last_records.get(record_type, b""))[0].get(_TERM_FIELD, 0)
             for record_type in _INDEX_FIELD_BY_RECORD
         )
 
     def get_last_entry(self) -> tuple[int, int]:
         """Return the term and the index of the last entry record."""
-        fields, _ = decode_message(self._last_records.get(_ENTRY_RECORD, b""))
-        return fields.get(_TERM_FIELD, 0), fields.get(_INDEX_FIELD_BY_RECORD[_ENTRY_RECORD], 0)
+        fields, _ = decode_message(self.last_records.get(ENTRY_RECORD, b""))
+        return fields.get(_TERM_FIELD, 0), fields.get(_INDEX_FIELD_BY_RECORD[ENTRY_RECORD], 0)
 
     def has_only_header(self) -> bool:
         """A new log's header ends with a snapshot at index 0. A vote would add a state record."""
-        has_header = _SNAPSHOT_RECORD in self._last_records
-        return has_header and _STATE_RECORD not in self._last_records and not self.get_last_index()
+        has_header = SNAPSHOT_RECORD in self.last_records
+        return has_header and STATE_RECORD not in self.last_records and not self.get_last_index()
 
     async def read_segment(self, content: bytes) -> bool:
         """Return False at the first invalid record."""
@@ -164,26 +164,30 @@ class _LogReader:
         if record_type == _CHECKSUM_RECORD and previous is None:
             previous = checksum  # Of the earlier segments, which etcd may have deleted.
         expected = google_crc32c.extend(previous or 0, data)
-        if checksum != expected or not 1 <= record_type <= _SNAPSHOT_RECORD:
+        if checksum != expected or not 1 <= record_type <= SNAPSHOT_RECORD:
             return False
-        self._checksum, self._last_records[record_type] = checksum, data
+        self._checksum = checksum
+        self.apply_record(record_type, data)
         return True
 
+    def apply_record(self, record_type: int, data: bytes) -> None:
+        self.last_records[record_type] = data
 
-class _TermReader(_LogReader):
+
+class _TermReader(LogReader):
     def __init__(self) -> None:
         super().__init__()
         self._starts: list[tuple[int, int]] = []
         self._last_index = 0
 
     def get_terms(self) -> LogTerms:
-        state, _ = decode_message(self._last_records.get(_STATE_RECORD, b""))
+        state, _ = decode_message(self.last_records.get(STATE_RECORD, b""))
         return LogTerms(tuple(self._starts), min(state.get(_COMMIT_FIELD, 0), self._last_index))
 
     def read_record(self, record: bytes) -> bool:
-        previous_entry = self._last_records.get(_ENTRY_RECORD)
+        previous_entry = self.last_records.get(ENTRY_RECORD)
         is_valid = super().read_record(record)
-        if self._last_records.get(_ENTRY_RECORD) is not previous_entry:
+        if self.last_records.get(ENTRY_RECORD) is not previous_entry:
             term, index = self.get_last_entry()
             # A snapshot leaves a gap, and a new leader can overwrite the last entries.
             has_gap = index > self._last_index + 1
@@ -194,7 +198,7 @@ class _TermReader(_LogReader):
         return is_valid
 
 
-def _list_segments(etcd_directory: Path) -> list[Path]:
+def list_segments(etcd_directory: Path) -> list[Path]:
     return sorted(etcd_directory.glob("member/wal/*.wal"))
 
 
@@ -204,7 +208,7 @@ class LogTail:
     def __init__(self, etcd_directory: Path) -> None:
         self._etcd_directory = etcd_directory
         self._path: Path | None = None
-        self._reader = _LogReader()
+        self._reader = LogReader()
 
     def sync_entry(self, term: int, index: int) -> bool:
         """Return whether the log ends in `term`, at `index` or later, and make it durable if so.
@@ -213,8 +217,8 @@ class LogTail:
         Only one thread may call this at a time.
         """
         with suppress(IndexError, OSError):
-            if (path := _list_segments(self._etcd_directory)[-1]) != self._path:
-                self._path, self._reader = path, _LogReader()
+            if (path := list_segments(self._etcd_directory)[-1]) != self._path:
+                self._path, self._reader = path, LogReader()
             with path.open("rb") as file:
                 is_at_end = self._read_new_records(file)
                 last_term, last_index = self._reader.get_last_entry()
@@ -240,14 +244,14 @@ class LogTail:
 def read_log_extent(etcd_directory: Path) -> tuple[str, int]:
     """Return the last segment's name and size, which decrease only when etcd repairs the log."""
     with suppress(IndexError, OSError):
-        path = _list_segments(etcd_directory)[-1]
+        path = list_segments(etcd_directory)[-1]
         return path.name, path.stat().st_size
     return "", 0
 
 
 async def read_log_end(etcd_directory: Path, read_file: Callable[[Path], bytes]) -> LogEnd:
-    reader, content = _LogReader(), b""
-    for path in _list_segments(etcd_directory):
+    reader, content = LogReader(), b""
+    for path in list_segments(etcd_directory):
         if not await reader.read_segment(content := await asyncio.to_thread(read_file, path)):
             break
     return LogEnd(reader.get_last_index(), content, reader.offset, reader.get_last_term())
@@ -255,19 +259,42 @@ async def read_log_end(etcd_directory: Path, read_file: Callable[[Path], bytes])
 
 async def read_log_terms(etcd_directory: Path) -> LogTerms:
     reader = _TermReader()
-    for path in _list_segments(etcd_directory):
+    for path in list_segments(etcd_directory):
         if not await reader.read_segment(await asyncio.to_thread(path.read_bytes)):
             break
     return reader.get_terms()
 
 
-def _encode_integers(*values: int) -> bytes:
+def _encode_varint(value: int) -> bytes:
+    groups = [value >> shift & 0x7F for shift in range(0, max(1, value.bit_length()), 7)]
+    return bytes([*(group | 0x80 for group in groups[:-1]), groups[-1]])
+
+
+def encode_integers(*values: int) -> bytes:
     """Return a protobuf message with `values` in the fields 1, 2 and so on."""
-    message = bytearray()
-    for field, value in enumerate(values, 1):
-        groups = [value >> shift & 0x7F for shift in range(0, max(1, value.bit_length()), 7)]
-        message += bytes([field << 3, *(group | 0x80 for group in groups[:-1]), groups[-1]])
-    return bytes(message)
+    return b"".join(bytes([n << 3]) + _encode_varint(value) for n, value in enumerate(values, 1))
+
+
+def encode_segment(records: Iterable[tuple[int, bytes]]) -> bytes:
+    """Return a log's first segment. Each of `records` is a type and its data."""
+    frames, checksum = list[bytes](), 0
+    for record_type, data in ((_CHECKSUM_RECORD, b""), *records):
+        checksum = google_crc32c.extend(checksum, data)
+        record = encode_integers(record_type, checksum)
+        record += bytes([3 << 3 | 2]) + _encode_varint(len(data)) + data if data else b""
+        padding_size = -len(record) % _FRAME_HEADER_BYTES
+        header = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
+        frames += header.to_bytes(_FRAME_HEADER_BYTES, "little"), record, bytes(padding_size)
+    return b"".join(frames)
+
+
+def write_segment(directory: Path, sequence: int, content: bytes) -> None:
+    create_directory(directory)
+    with stage_file(directory / f"{sequence:016x}-{0:016x}.wal") as path:
+        path.touch(0o600)
+        with path.open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, _SEGMENT_BYTES)
+            file.write(content)
 
 
 def create_empty_log(etcd_directory: Path, member_id: int, cluster_id: int) -> None:
@@ -276,24 +303,11 @@ def create_empty_log(etcd_directory: Path, member_id: int, cluster_id: int) -> N
     etcd then asks nobody, and waits for the leader. Otherwise it would resolve the name of every
     member, and take its ID from the first peer that answers, which may lag and know the old one.
     """
-    content, checksum = b"", 0
-    for record_type, data in (
-        (_CHECKSUM_RECORD, b""),
-        (_METADATA_RECORD, _encode_integers(member_id, cluster_id)),
-        (_SNAPSHOT_RECORD, _encode_integers(0, 0)),
-    ):
-        checksum = google_crc32c.extend(checksum, data)
-        record = _encode_integers(record_type, checksum)
-        record += bytes([3 << 3 | 2, len(data)]) + data if data else b""
-        padding_size = -len(record) % _FRAME_HEADER_BYTES
-        header = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
-        content += header.to_bytes(_FRAME_HEADER_BYTES, "little") + record + bytes(padding_size)
-    create_directory(directory := etcd_directory / "member/wal")
-    with stage_file(directory / f"{0:016x}-{0:016x}.wal") as path:
-        path.touch(0o600)
-        with path.open("wb") as file:
-            os.posix_fallocate(file.fileno(), 0, _SEGMENT_BYTES)
-            file.write(content)
+    records = [
+        (METADATA_RECORD, encode_integers(member_id, cluster_id)),
+        (SNAPSHOT_RECORD, encode_integers(0, 0)),
+    ]
+    write_segment(etcd_directory / "member/wal", 0, encode_segment(records))
 
 
 async def delete_unused_log(etcd_directory: Path) -> None:
@@ -301,8 +315,8 @@ async def delete_unused_log(etcd_directory: Path) -> None:
 
     etcd would resume from that log without any peer, and never start an election.
     """
-    if len(paths := _list_segments(etcd_directory)) == 1:
-        reader, content = _LogReader(), await asyncio.to_thread(paths[0].read_bytes)
+    if len(paths := list_segments(etcd_directory)) == 1:
+        reader, content = LogReader(), await asyncio.to_thread(paths[0].read_bytes)
         is_unused = await reader.read_segment(content) and reader.has_only_header()
         if is_unused and content.count(0, reader.offset) == len(content) - reader.offset:
             await asyncio.to_thread(delete_file, paths[0])

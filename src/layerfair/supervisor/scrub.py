@@ -19,6 +19,7 @@ from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor.comparison import compare_with_peers
 from layerfair.supervisor.comparison_decision import Comparison, Outcome
 from layerfair.supervisor.content_digest import DigestTracker
+from layerfair.supervisor.database_checkpoint import CHECKPOINT_INTERVAL_SECONDS, save_checkpoint
 from layerfair.supervisor.database_rebuild import has_well_formed_peer
 from layerfair.supervisor.etcd_cluster import commit_barrier
 from layerfair.supervisor.file_scrub import DatabaseCheck, find_damaged_file
@@ -38,6 +39,7 @@ MAX_FIRST_FILE_SCRUB_SECONDS = 600.0
 MIN_MISMATCH_COUNT = 2
 """Hashes can also differ briefly during a compaction."""
 QUIET_VERIFICATION_COUNT = 10
+MAX_REPAIR_COUNT = 10
 CORRUPTION = "the etcd database is corrupt"
 OUTVOTED = "the etcd database differs from that of a majority of servers"
 
@@ -66,10 +68,14 @@ class Scrubber:
         self.file_check = file_check
         self.provenance = provenance
         self.first_verified = asyncio.Event()
+        self.repair_failed = asyncio.Event()
+        """Every database fails a digest, and no server has been able to restore the keys."""
         self.quorum_time = -math.inf
         """When the member last answered a read of a comparison."""
         self.digests = DigestTracker(config, store)
         self._is_digest_due = True
+        self._is_corrupt = False
+        self._checkpoint_lock = asyncio.Lock()
         self._unverified_count = 0
         condition.is_blocked, condition.verified_inode, condition.problem = True, 0, ""
 
@@ -91,15 +97,24 @@ class Scrubber:
 
     async def wait_for_corruption(self) -> Comparison:
         """Return once other servers have shown that the local database is damaged."""
-        mismatch_count, agreed_at = 0, time.monotonic()
+        mismatch_count, failed_repair_count, agreed_at = 0, 0, time.monotonic()
         while True:
             self._condition.is_comparison_due = False
             inode, comparison = await self._compare_databases()
             outcome, is_new = comparison.outcome, not self.first_verified.is_set()
+            # A replay of another server's repair would fail on the intact keys, so that goes first.
+            failed_repair_count = (
+                failed_repair_count + 1 if comparison.has_only_damaged_copies else 0
+            )
+            if failed_repair_count > MAX_REPAIR_COUNT:
+                self.repair_failed.set()
+            else:
+                self.repair_failed.clear()
             is_mismatch = outcome in (Outcome.DISPUTED, Outcome.OUTVOTED)
             mismatch_count = mismatch_count + 1 if is_mismatch else 0
             is_confirmed = mismatch_count >= MIN_MISMATCH_COUNT
             if outcome is Outcome.CORRUPT or (outcome is Outcome.OUTVOTED and is_confirmed):
+                self._is_corrupt = True
                 self._set_state("disputed", CORRUPTION if outcome is Outcome.CORRUPT else OUTVOTED)
                 return comparison
             uncompared_seconds = time.monotonic() - agreed_at
@@ -133,12 +148,24 @@ class Scrubber:
         self._condition.verified_inode, self._unverified_count = inode, 0
         self._set_state("verified", None)
         await asyncio.to_thread(retain_database, self._config, inode)
+        await self._save_checkpoint()
         if is_content_verified and (self._is_digest_due or not self.digests.read_digest()):
             with suppress(UnavailableError, OSError):
                 await self.digests.recompute_digest(inode)
                 self._is_digest_due = False
         with suppress(OSError):
             await asyncio.to_thread(self.provenance.acceptance_path.unlink)
+
+    async def _save_checkpoint(self) -> None:
+        async with self._checkpoint_lock:
+            digest, is_copy = self.digests.read_digest(), self.provenance.is_copy()
+            is_damaged = self._is_corrupt or bool(self.file_check.is_malformed())
+            await asyncio.to_thread(save_checkpoint, self._config, digest, is_copy, is_damaged)
+
+    async def save_checkpoints(self) -> NoReturn:
+        while True:
+            await sleep_until_tick(CHECKPOINT_INTERVAL_SECONDS)
+            await self._save_checkpoint()
 
     async def _repair_keys(self) -> None:
         with suppress(UnavailableError, OSError):

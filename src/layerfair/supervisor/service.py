@@ -26,19 +26,23 @@ from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor import disk, etcd_cluster
 from layerfair.supervisor.activation import wait_for_cluster
+from layerfair.supervisor.bolt_file import find_structural_damage
 from layerfair.supervisor.child_sockets import reset_accepted_connections
 from layerfair.supervisor.clean_stop import save_clean_stop
 from layerfair.supervisor.comparison_decision import Outcome
-from layerfair.supervisor.content_digest import ContentDigest
+from layerfair.supervisor.content_digest import load_digest
+from layerfair.supervisor.database_checkpoint import save_checkpoint
 from layerfair.supervisor.database_rebuild import (
     finish_rebuild,
     rebuild_database,
+    request_database_checks,
     wait_until_rebuildable,
 )
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.disk_check import find_disk_fault
 from layerfair.supervisor.etcd_process import (
     check_etcd,
+    get_database_path,
     get_etcd_directory,
     get_peer_listen_port,
     has_raft_log,
@@ -51,7 +55,6 @@ from layerfair.supervisor.etcd_versions import (
 )
 from layerfair.supervisor.file_scrub import DatabaseCheck
 from layerfair.supervisor.key_repair import (
-    get_retained_database_path,
     repair_keys_before_snapshot,
     retain_database,
 )
@@ -63,7 +66,7 @@ from layerfair.supervisor.position_schedule import PublicationSchedule
 from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.quota import QuotaMaintainer, wait_for_space
 from layerfair.supervisor.raft_connections import reset_silent_connections
-from layerfair.supervisor.raft_log import create_empty_log
+from layerfair.supervisor.raft_log import LogEnd, create_empty_log
 from layerfair.supervisor.rejoin import add_learner, announce_address, promote_learner
 from layerfair.supervisor.rollback_seal import seal_after_rollback
 from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
@@ -126,7 +129,7 @@ class _Supervisor:
         self._damage_report_count = 0
         self._damage: str | None = None  # Found by a scrub. The member's votes are still valid.
         self._has_served_damage = False
-        self._rebuild_digest: ContentDigest | None = None  # Set when etcd stops for a rebuild.
+        self._is_rebuild_due = False  # Although the file is well-formed.
         self._has_promotion_timed_out = False
         self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
 
@@ -230,8 +233,7 @@ class _Supervisor:
                 config, self._peers, self._condition, error, self._quota_stop_count
             )
             self._quota, self._quota_stop_count = None, self._quota_stop_count + 1
-        if await asyncio.to_thread(finish_rebuild, config):
-            self._clear_damage()
+        await asyncio.to_thread(finish_rebuild, config)
         self._disk.reload_record()
         # A package upgrade can replace the executable while the server runs.
         version = await asyncio.to_thread(check_etcd, config)
@@ -270,12 +272,18 @@ class _Supervisor:
         await asyncio.to_thread(save_disk_version, config, version)
         provenance = Provenance(config)
         await asyncio.to_thread(provenance.save_changes)
-        if not (provenance.is_copy() and get_retained_database_path(config).exists()):
+        if not (provenance.is_copy() or self._disk.database_damage):
             await asyncio.to_thread(retain_database, config, provenance.read_inode())
+        is_malformed = bool(self._disk.database_damage) or self._damage == CORRUPTION
+        await asyncio.to_thread(
+            save_checkpoint, config, load_digest(config), provenance.is_copy(), is_malformed
+        )
         if fault is None:
             await repair_keys_before_snapshot(config, self._peers, self._disk.last_entry[1])
+        file_check = DatabaseCheck(config, bool(self._disk.database_damage))
         async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
-            await self._monitor_process(etcd.child, record, provenance)
+            await self._monitor_process(etcd.child, record, provenance, file_check)
+            has_crashed = etcd.child.poll() is not None
         is_damaged = etcd.has_reported_damage and not await asyncio.to_thread(_is_disk_full, config)
         self._damage_report_count = self._damage_report_count + 1 if is_damaged else 0
         logger.warning(
@@ -283,9 +291,25 @@ class _Supervisor:
             etcd.child.returncode,
             "damaged files" if etcd.has_reported_damage else "no damage to its files",
         )
-        await self._disk.read_log_end()
-        digest, self._rebuild_digest = self._rebuild_digest, None
-        if digest is not None and await asyncio.to_thread(rebuild_database, config, digest):
+        log_end = await self._disk.read_log_end()
+        is_rebuild_due = self._is_rebuild_due or file_check.is_malformed()
+        self._is_rebuild_due = False
+        if has_crashed and not is_rebuild_due:
+            damage = await asyncio.to_thread(find_structural_damage, get_database_path(config))
+            is_rebuild_due = damage is not None
+        if is_rebuild_due:
+            await self._rebuild_database(log_end, has_crashed)
+
+    async def _rebuild_database(self, log_end: LogEnd, has_crashed: bool) -> None:
+        """A rewritten log shows no damage to its end, so the disk's check must see that first."""
+        is_log_suspect = self._disk.copies.is_log_truncated() or await asyncio.to_thread(
+            log_end.is_damaged
+        )
+        if self._disk.get_fault() or (is_log_suspect and not self._disk.database_damage):
+            return
+        if has_crashed:
+            await request_database_checks(self._peers)
+        if await rebuild_database(self._config, self._peers, allows_placeholder=has_crashed):
             self._clear_damage()
 
     def _clear_damage(self) -> None:
@@ -295,10 +319,13 @@ class _Supervisor:
         self._disk.database_damage = None
 
     async def _monitor_process(
-        self, process: subprocess.Popen[bytes], record: DiskRecord, provenance: Provenance
+        self,
+        process: subprocess.Popen[bytes],
+        record: DiskRecord,
+        provenance: Provenance,
+        file_check: DatabaseCheck,
     ) -> None:
         store = open_local_etcd(self._config)
-        file_check = DatabaseCheck(self._config, bool(self._disk.database_damage))
         scrubber = Scrubber(
             self._config, self._peers, store, self._condition, file_check, provenance
         )
@@ -311,6 +338,8 @@ class _Supervisor:
             asyncio.create_task(self._maintain_member(store, record, scrubber)),
             asyncio.create_task(self._scrub_database(store, record, scrubber)),
             asyncio.create_task(scrubber.digests.run()),
+            asyncio.create_task(scrubber.save_checkpoints()),
+            asyncio.create_task(self._wait_for_unrepairable_copy(scrubber)),
             asyncio.create_task(self._scrub_files(scrubber)),
             asyncio.create_task(self._compare_logs(store, scrubber)),
             asyncio.create_task(self._quota.run()),
@@ -415,13 +444,20 @@ class _Supervisor:
             await self._disk.save_fault(OUTVOTED)
         else:
             # The member's vote may be needed by the only intact one, also to repair other members.
-            self._rebuild_digest = await get_first_result(
-                [
-                    scrubber.avoid_leadership(comparison.better_name),
-                    scrubber.wait_for_other_quorum(),
-                    wait_until_rebuildable(self._config, self._peers, scrubber.digests),
-                ]
-            )
+            waits = [
+                scrubber.avoid_leadership(comparison.better_name),
+                scrubber.wait_for_other_quorum(),
+            ]
+            if scrubber.file_check.is_malformed():
+                waits.append(wait_until_rebuildable(self._config, self._peers))
+            await get_first_result(waits)
+
+    async def _wait_for_unrepairable_copy(self, scrubber: Scrubber) -> None:
+        """Return once only a rebuild can undo the damage of a well-formed copy."""
+        while not self._is_rebuild_due:
+            await scrubber.repair_failed.wait()
+            await wait_until_rebuildable(self._config, self._peers)
+            self._is_rebuild_due = scrubber.repair_failed.is_set()
 
     async def _scrub_files(self, scrubber: Scrubber) -> None:
         """Return once a file is damaged, and the other servers can replace this member."""
