@@ -41,7 +41,10 @@ None loses a write.
 
 They refuted two first versions: one that ranked a withdrawn disk last although an operator had confirmed it, and one with an outdated report after etcd's exit.
 
-The model omits membership changes, accepted rollbacks, malformed databases, peers of earlier releases, a term that a reverted disk uses again, and
+With `promote`, one voter still has the record of a [learner](bugs/unpromoted-learner-blocks-rebooted-voter.md). No write is lost in `promote write outage withdraw` (49,025 states), or,
+with symmetry assumed, in `promote withdraw write outage withdraw partition` (228,179). A learner that never counts as a voter loses one.
+
+The model omits other membership changes, accepted rollbacks, malformed databases, peers of earlier releases, a term that a reverted disk uses again, and
 reports of one poll that date from different moments. It has its own counterpart of the code that reads and writes the disk's files.
 It checks safety, not progress.
 

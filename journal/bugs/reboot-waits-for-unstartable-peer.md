@@ -1,6 +1,6 @@
 # A rebooted server waited for a peer that could not run etcd
 
-Partly open: a peer whose etcd runs, or hangs, without being able to vote.
+Partly open: a peer whose supervisor hangs after it has announced its start.
 
 - **Found by:** a model tester of the core, and one of the operator's tools. It is a regression of
   [this fix](rebooted-disk-without-last-second-votes.md).
@@ -22,8 +22,10 @@ Partly open: a peer whose etcd runs, or hangs, without being able to vote.
 - **Found on the way:** The enumeration lost a write once it let etcd exit inside a running process. The report then had an outdated entry, and no
   etcd could be asked. The supervisor now reads the log's end after each exit, and reports none until then.
 - **Cost of the second fix:** If a third server fails between the withdrawal and that barrier, the withdrawn disk needs `--confirm-disk`.
-- **Still open:** The failing peer's etcd keeps running, as behind a blocked `etcd_peer_port`, and its log differs from the latest. It may elect a leader
+- **Third fix,** for a peer whose etcd keeps running, as behind a blocked `etcd_peer_port`. After 15 s without a quorum beside such a waiting server, its own supervisor
+  stops it, and withdraws. The enumeration already let any server do that at any moment.
+- **Still open:** The failing peer's supervisor hangs after it has announced its start, and its log differs from the latest. It may resume and elect a leader
   at any moment, so a timeout is unsafe. If only the failing peer has the later entries, no fix is possible.
 - **Tests:** `tests/supervisor/test_disk_proofs_at_start.py`: `test_rebooted_disk_with_every_recorded_write_starts`,
   `test_rebooted_disks_with_equal_logs_all_start`, `test_rebooted_lagging_disk_replaces_a_peer_without_etcd` and
-  `test_peer_whose_etcd_fails_yields_to_a_rebooted_lagging_disk`. The open part is the latter's case `hanging`.
+  `test_peer_whose_etcd_fails_yields_to_a_rebooted_lagging_disk`. The third fix is the latter's case `isolated`, and the open part its case `hanging`.

@@ -40,6 +40,7 @@ from layerfair.supervisor.disk_proof import PositionCopies
 from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.raft_log import read_log_end
+from layerfair.tls.certificates import create_authority
 
 DELAY_ETCD = """
 import runpy, sys, time
@@ -52,6 +53,14 @@ from layerfair.supervisor import etcd_process
 build_command = etcd_process._build_command
 etcd_process._build_command = lambda *arguments, **options: [
     *build_command(*arguments, **options), "--peer-key-file=absent.pem"
+]
+"""
+ISOLATE_ETCD = """
+from layerfair.supervisor import etcd_process
+build_command = etcd_process._build_command
+etcd_process._build_command = lambda config, *arguments, **options: [
+    *build_command(config, *arguments, **options),
+    f"--peer-trusted-ca-file={config.directory / 'other-authority/ca.pem'}",
 ]
 """
 STALL_WRITE = """
@@ -380,6 +389,7 @@ async def test_rebooted_lagging_disk_replaces_a_peer_without_etcd(start_metadata
     "case",
     [
         "exiting",
+        "isolated",
         "reverted",
         pytest.param("hanging", marks=mark_known_issue("a started etcd may vote at any moment")),
     ],
@@ -404,6 +414,9 @@ async def test_peer_whose_etcd_fails_yields_to_a_rebooted_lagging_disk(
     b.log_path.unlink()
     if case == "hanging":
         await start_without_etcd(b)
+    elif case == "isolated":  # Its etcd runs, and refuses every Raft connection.
+        create_authority(b.config.directory / "other-authority")
+        start_with_patch(b, ISOLATE_ETCD)
     else:
         start_with_patch(b, FAIL_ETCD)
     a.start(), c.start()
@@ -647,32 +660,27 @@ async def test_reboot_of_all_servers_during_a_rejoin_needs_no_operator(start_met
     assert [await read_value(server) for server in servers] == [b"1"] * 3
 
 
-@pytest.mark.parametrize(
-    "function",
-    [
-        "read_member_status",
-        pytest.param(
-            "promote_member",
-            marks=mark_known_issue("a requested promotion cannot be told from a committed one"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("function", ["read_member_status", "promote_member"])
 async def test_reboot_of_a_voter_before_a_promotion_needs_no_operator(
     start_metadata_cluster, tmp_path, function
 ):
     async def has_started_etcd():
         is_waiting = "must form a majority first" in b.log_path.read_text()
-        check_promise(not is_waiting, "an intact voter waits for a learner, which has no vote")
+        # A requested promotion may be committed, so that learner must first give up its rank.
+        assert not is_waiting or function == "promote_member", "a voter waits for a learner"
         report = await fetch_report(b)
         return report and report.is_etcd_running
 
-    _, b, c = servers = (await start_metadata_cluster(3)).servers
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
     c.wipe()
+    await transfer_leadership(a, b)
     stall_request = STALL_REQUEST.format(function=function, resume_path=tmp_path / "resume")
     # A hedged request can make the learner record an entry, which proves the voter's log complete.
     start_with_patch(c, stall_request + REFUSE_RECORDS)
     await wait_for_log(c, "the request has stalled")
     b.kill()
+    async with connect_to_member(a) as member:  # The other logs then have a later entry.
+        await asyncio.gather(member.read(), return_exceptions=True)
     PositionCopies(b.config).memory_path.unlink()
     b.log_path.unlink()
     (tmp_path / "resume").touch()

@@ -7,6 +7,7 @@ from support import start_model
 from support.start_model import Bounds, StartModel
 
 from layerfair.supervisor import clean_stop, start_decision
+from layerfair.supervisor.disk import DiskRecord
 from layerfair.supervisor.start_decision import Start
 
 BOUNDS = [
@@ -18,6 +19,7 @@ BOUNDS = [
     Bounds(3, "stop loss partition write loss partition"),
     Bounds(3, "stop partition stop partition write loss"),
     Bounds(3, "write outage withdraw"),
+    Bounds(3, "promote write outage withdraw"),
     Bounds(5, "stop loss partition write loss", is_symmetry_assumed=True),
 ]
 if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md has their durations.
@@ -31,6 +33,7 @@ if os.environ.get("LAYERFAIR_DEEP_ENUMERATION"):  # journal/start-decisions.md h
         Bounds(3, "write outage withdraw outage", is_symmetry_assumed=True),
         Bounds(3, "write outage withdraw confirm partition", is_symmetry_assumed=True),
         Bounds(3, "outage withdraw stall write outage", is_symmetry_assumed=True),
+        Bounds(3, "promote withdraw write outage withdraw partition", is_symmetry_assumed=True),
         Bounds(5, "write outage withdraw", is_symmetry_assumed=True),
         Bounds(3, "write outage confirm stop partition"),
         Bounds(3, "write stop outage stop partition", is_symmetry_assumed=True),
@@ -82,6 +85,11 @@ def test_start_that_records_no_log_end_loses_a_write(monkeypatch):
         lambda item: resume_recording(item).update(start_entry=(0, 0)),
     )
     assert find_lost_write(3, "write outage confirm outage", is_symmetry_assumed=True)
+
+
+def test_learner_that_never_counts_as_a_voter_loses_a_write(monkeypatch):
+    monkeypatch.setattr(DiskRecord, "may_be_voter", property(lambda record: record.is_voter))
+    assert find_lost_write(3, "promote write outage")
 
 
 def test_witness_that_keeps_its_token_loses_a_write(monkeypatch):

@@ -48,6 +48,8 @@ class Server:
     marked_names: frozenset[str] = frozenset()
     is_confirmed: bool = False
     is_withdrawn: bool = False
+    has_learner_record: bool = False
+    """It has the intent of a promotion. That is committed, so the member votes."""
     witness_names: frozenset[str] = frozenset()
     """Those of a clean stop, until the next record."""
     # In /dev/shm:
@@ -113,7 +115,8 @@ class Bounds:
     """Events in their order, each of which may be skipped: `write`, `read`, `outage`, `confirm`,
     `partition` (polls that miss peers), `stall` (a poll that takes effect later), `any` of these,
     `stop` (a clean stop with witnesses, with or without a reboot), or `loss` (of one disk's data).
-    With `withdraw`, servers whose etcd has exited give up their proof and rank.
+    With `withdraw`, servers whose etcd has exited or was stopped give up their proof and rank.
+    With `promote`, one has just rejoined, and has recorded neither its promotion nor an entry.
     Complete polls, the end of a stall and the saving of records occur anywhere, without a limit."""
     is_symmetry_assumed: bool = False
     """Visit only one of the states that differ in the servers' order, although names break ties."""
@@ -172,7 +175,12 @@ def build_record(index, server):
     tokens = dict.fromkeys(server.witness_names, TOKEN)
     stop = CleanStop(position=POSITION, last_entry=(0, 0), tokens=tokens) if tokens else None
     record = DiskRecord(
-        server_name=str(index), position=POSITION, member_id=1, fault=fault, clean_stop=stop
+        server_name=str(index),
+        position=POSITION,
+        member_id=1,
+        is_voter=not server.has_learner_record,
+        fault=fault,
+        clean_stop=stop,
     )
     return record if server.log else None
 
@@ -339,6 +347,7 @@ class StartModel:
             "marked_names",
             "is_confirmed",
             "is_withdrawn",
+            "has_learner_record",
             "witness_names",
             *MEMORY_FIELDS,
             "has_lost_data",
@@ -458,6 +467,13 @@ class StartModel:
                 exited = server.update(is_withdrawn=True, is_proven=None, **fields)
                 yield ("withdraw", index), state.replace_server(index, exited)
 
+    def iterate_promotions(self, state):
+        for index, server in enumerate(state.servers):
+            if server == create_running_server(server.log):
+                fields = dict.fromkeys(["memory_entry", "reported_entry"], (0, 0))
+                learner = server.update(has_learner_record=True, has_reached_quorum=False, **fields)
+                yield ("promote", index), state.replace_server(index, learner)
+
     def can_lose_write(self, state):
         logs = (self.elect_log(state, quorum) for quorum in self.list_quorums(state))
         return any(state.acknowledged_term not in log for log in logs)
@@ -494,6 +510,7 @@ class StartModel:
             "confirm": (self.iterate_confirmations, True),
             "partition": (self.iterate_partitions, True),
             "withdraw": (self.iterate_withdrawals, True),
+            "promote": (self.iterate_promotions, False),
             "stall": (self.iterate_stalls, False),
             "write": (self.iterate_writes, False),
             "read": (self.iterate_reads, False),
@@ -506,7 +523,7 @@ class StartModel:
             if steps := {"stop": self.iterate_stops, "loss": self.iterate_data_losses}.get(event):
                 added = list_new_states(states, steps, is_repeated=False)
             for name, steps in steps_by_event.items():
-                if event in (name, "any"):
+                if event == name or (event == "any" and name != "promote"):
                     added += list_new_states(states, *steps)
             added = omit_safe_states(added)
             added += omit_safe_states(list_new_states(added, self.iterate_free_steps))

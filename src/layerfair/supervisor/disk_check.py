@@ -228,7 +228,7 @@ async def find_disk_fault(
 ) -> str | None:
     """Return why the disk can now be discarded, or None once it is safe to start etcd on it.
 
-    `is_failing` means that the latest runs of etcd were all short.
+    `is_failing` means that the latest runs of etcd were all short, or that one had no quorum.
     """
     is_log_suspect = False
     if record := disk.record:
@@ -245,7 +245,8 @@ async def find_disk_fault(
         reports = await peers.fetch_reports()
         state = await _update_disk_state(config, disk, reports, is_log_suspect, defect)
         is_due = is_failing and not (state.fault or state.is_withdrawn or state.is_confirmed)
-        if record and is_due and should_withdraw(state, reports.values()):
+        is_due = is_due and should_withdraw(len(config.servers), disk.last_entry, reports.values())
+        if record and is_due:
             await asyncio.to_thread(save_withdrawal, config, record)
             state = await _update_disk_state(config, disk, reports, is_log_suspect, defect)
         decision, has_barrier = await _probe_and_decide(

@@ -19,6 +19,7 @@ from pydantic import ValidationError
 
 from layerfair._support.concurrency import gather_or_cancel, get_first_result, sleep_until_tick
 from layerfair._support.sockets import listen_on_port
+from layerfair._support.timeouts import extend_timeout
 from layerfair.config import ServerConfig, list_revoked_serials
 from layerfair.deployment_identity import is_provisioned_without_id
 from layerfair.errors import ConfigurationError, UnavailableError
@@ -72,6 +73,7 @@ from layerfair.supervisor.rollback_seal import seal_after_rollback
 from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
 from layerfair.supervisor.session_tokens import create_session
 from layerfair.supervisor.standalone import wait_for_database, watch_database
+from layerfair.supervisor.start_decision import should_withdraw
 from layerfair.supervisor.stores import open_confirmed_store, open_local_etcd
 from layerfair.supervisor.value_digests import store_value_digests
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
@@ -86,6 +88,8 @@ RESTART_SPACING_SECONDS = 5.0
 STABLE_RUN_SECONDS = 60.0
 MAX_DAMAGE_REPORTS = 3
 MIN_FAILED_START_COUNT = 3
+# Doubles after every second expiry, since etcd can take long to load a large database.
+FIRST_QUORUM_TIMEOUT_SECONDS = 15.0
 # Doubles after each expiry, so that a large database on a slow link eventually has enough time.
 FIRST_PROMOTION_TIMEOUT_SECONDS = 45.0
 MAX_RESTART_DELAY_SECONDS = 5.0
@@ -130,6 +134,8 @@ class _Supervisor:
         self._damage: str | None = None  # Found by a scrub. The member's votes are still valid.
         self._has_served_damage = False
         self._is_rebuild_due = False  # Although the file is well-formed.
+        self._has_quorum_timed_out = False
+        self._quorum_timeout_count = 0
         self._has_promotion_timed_out = False
         self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
 
@@ -220,7 +226,7 @@ class _Supervisor:
             self._peers,
             self._condition,
             defect,
-            self._restart_count >= MIN_FAILED_START_COUNT,
+            self._restart_count >= MIN_FAILED_START_COUNT or self._has_quorum_timed_out,
         )
 
     async def _run_member(self) -> None:
@@ -241,7 +247,7 @@ class _Supervisor:
             self._find_fault(), self._peers.fetch_etcd_versions()
         )
         check_cluster_version(version, None if fault else read_disk_version(config), peer_versions)
-        self._has_promotion_timed_out = False
+        self._has_promotion_timed_out = self._has_quorum_timed_out = False
         self._peers.session = create_session(address.name)  # The witnesses confirm only one start.
         self._disk.has_started, self._disk.is_log_unread = True, False
 
@@ -345,6 +351,7 @@ class _Supervisor:
             asyncio.create_task(self._quota.run()),
             asyncio.create_task(self._poll_peers()),
             asyncio.create_task(self._poll_leader(store)),
+            asyncio.create_task(self._yield_to_waiting_peer()),
             asyncio.create_task(self._announce_through_peers(record, scrubber)),
             asyncio.create_task(self._protect_old_values(store, scrubber)),
             asyncio.create_task(self._disconnect_revoked_machines(process)),
@@ -397,6 +404,25 @@ class _Supervisor:
                     await self._peers.fetch_reports()
             announced_term = term
             await sleep_until_tick(RECORD_INTERVAL_SECONDS)
+
+    async def _yield_to_waiting_peer(self) -> None:
+        """Return if a peer waits for a majority that includes this member, which has no quorum.
+
+        Only a stopped member can report the end of its log, and give up its rank.
+        """
+        start_time, server_count = time.monotonic(), len(self._config.servers)
+        timeout = FIRST_QUORUM_TIMEOUT_SECONDS * 2 ** (self._quorum_timeout_count // 2)
+        while time.monotonic() - start_time < extend_timeout(timeout):
+            await sleep_until_tick(RECORD_INTERVAL_SECONDS)
+            if has_voted := self._has_voted():
+                self._quorum_timeout_count, timeout = 0, FIRST_QUORUM_TIMEOUT_SECONDS
+            reports = self._peers.latest_reports.values()
+            is_blocking = should_withdraw(server_count, self._disk.get_last_entry(), reports)
+            if has_voted or not is_blocking:
+                start_time = time.monotonic()
+        logger.warning("etcd will be restarted, because it has no quorum, and a peer waits for it")
+        self._has_quorum_timed_out = True
+        self._quorum_timeout_count += 1
 
     async def _announce_through_peers(self, record: DiskRecord, scrubber: Scrubber) -> None:
         """The local member may first need a snapshot, which the leader sends to its old URL.

@@ -363,12 +363,14 @@ def _is_outranked(disk: DiskState, reports: Collection[PeerReport]) -> bool:
     return count >= disk.majority_count
 
 
-def should_withdraw(disk: DiskState, reports: Collection[PeerReport]) -> bool:
+def should_withdraw(
+    server_count: int, last_entry: LogEntry, reports: Collection[PeerReport]
+) -> bool:
     """Return whether a member whose etcd keeps failing should let a waiting peer rank before it."""
     return (
-        not _list_absent_names(disk, reports)
+        1 + len(reports) == server_count
         and any(not report.is_withdrawn for report in _list_waiting_unproven_peers(reports))
-        and any(entry >= disk.last_entry for entry in _list_voter_entries(reports))
+        and any(entry >= last_entry for entry in _list_voter_entries(reports))
     )
 
 
