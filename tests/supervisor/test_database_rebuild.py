@@ -95,11 +95,14 @@ class LogPeers:
         self.logs = logs
 
     def list_others(self):
-        return list(self.logs)
+        return [SimpleNamespace(name=index) for index in range(len(self.logs))]
 
-    async def fetch_entries(self, records, base_index, last_id):
-        await (history := LogHistory()).read_segment(encode_segment(records))
-        segment = history.find_entries(base_index, last_id).encode_segment()
+    async def fetch_reports(self):
+        return dict.fromkeys(range(len(self.logs)))
+
+    async def fetch_entries(self, server, base_index, last_id):
+        await (history := LogHistory()).read_segment(encode_segment(self.logs[server.name]))
+        segment = encode_segment(history.find_entries(base_index, last_id).list_records())
         await (received := LogHistory()).read_segment(segment)
         return received.find_entries(base_index, last_id)
 
@@ -140,7 +143,8 @@ async def assert_is_rebuilt(config):
     assert read_buckets(get_database_path(config)) == EARLIER_BUCKETS
     history = await read_log_history(get_etcd_directory(config))
     (run,) = history.runs
-    assert (run.base_id, run.entries) == ((2, 50), [data for _, data in COMMITTED_LOG[50:]])
+    assert (run.base_id, run.entries) == ((0, 0), [data for _, data in COMMITTED_LOG])
+    assert history.snapshots[-1] == encode_integers(50, 2)
     assert history.last_records[STATE_RECORD] == STATE
     digest = ContentDigest(CHECKPOINT_INDEX, 1, get_database_path(config).stat().st_ino)
     assert DigestTracker(config, None).read_digest() == digest

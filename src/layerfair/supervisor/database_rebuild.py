@@ -89,9 +89,11 @@ async def _collect_entries(
     """Return the local log from `base_index` on, or None if no reachable peer can fill a gap."""
     first_id, entries = history.get_last_id(), list[bytes]()
     while first_id and first_id[1] > base_index:
-        run, servers = history.find_entries(base_index, first_id), peers.list_others()
-        while servers and not run.entries:
-            run = await peers.fetch_entries(servers.pop(), base_index, first_id)
+        if not (run := history.find_entries(base_index, first_id)).entries:
+            reports = await peers.fetch_reports()  # A paused peer would cost a long timeout.
+            servers = [server for server in peers.list_others() if server.name in reports]
+            while servers and not run.entries:
+                run = await peers.fetch_entries(servers.pop(), base_index, first_id)
         first_id, entries = run.base_id if run.entries else None, run.entries + entries
     return entries if first_id else None
 
@@ -115,8 +117,10 @@ async def _plan_rebuild(
     snapshot, snapshot_files = found
     if (entries := await _collect_entries(peers, history, get_snapshot_id(snapshot)[1])) is None:
         return None
+    earlier_run = history.find_entries(0, get_snapshot_id(snapshot))  # A peer may need it.
     records = [
         (METADATA_RECORD, history.last_records[METADATA_RECORD]),
+        *(earlier_run.list_records() if earlier_run.entries else ()),
         (SNAPSHOT_RECORD, snapshot),
         *((ENTRY_RECORD, entry) for entry in entries),
         (STATE_RECORD, history.last_records[STATE_RECORD]),

@@ -15,7 +15,6 @@ from layerfair.supervisor.raft_log import (
     LogReader,
     decode_message,
     encode_integers,
-    encode_segment,
     list_segments,
 )
 
@@ -50,9 +49,9 @@ class EntryRun:
         offset = index - self.base_id[1]
         return get_entry_id(self.entries[offset - 1]) if offset else self.base_id
 
-    def encode_segment(self) -> bytes:
+    def list_records(self) -> list[tuple[int, bytes]]:
         base = SNAPSHOT_RECORD, encode_integers(*reversed(self.base_id))
-        return encode_segment([base, *((ENTRY_RECORD, entry) for entry in self.entries)])
+        return [base, *((ENTRY_RECORD, entry) for entry in self.entries)]
 
 
 class LogHistory(LogReader):

@@ -36,7 +36,7 @@ from layerfair.supervisor.disk import DiskRecord
 from layerfair.supervisor.etcd_process import get_etcd_directory, get_peer_listen_port, has_raft_log
 from layerfair.supervisor.etcd_versions import PeerVersions, parse_version
 from layerfair.supervisor.log_history import EntryId, EntryRun, LogHistory, read_log_history
-from layerfair.supervisor.raft_log import LogTerms, read_log_terms
+from layerfair.supervisor.raft_log import LogTerms, encode_segment, read_log_terms
 from layerfair.supervisor.session_tokens import Session, SessionTokens, TokenIssuer
 from layerfair.supervisor.stores import get_local_host
 from layerfair.tls.acceptor import Acceptor
@@ -185,7 +185,9 @@ async def serve_report(
             with suppress(OSError):
                 history = await read_log_history(get_etcd_directory(config))
                 run = history.find_entries(base_index, (term, index))
-                return web.Response(body=await asyncio.to_thread(run.encode_segment))
+                return web.Response(
+                    body=await asyncio.to_thread(encode_segment, run.list_records())
+                )
             return web.Response(status=503)
         if revision:
             try:
