@@ -42,6 +42,7 @@ def erase_member(session: AdminSession, member_id: str) -> dict[str, Any]:
             if error.code == "not_found":
                 check_member_exists(member_id, members)
             raise
-    access.save_access_list(session)
-    _remove_initial_members(session.transport.kit)
+    # Servers of 0.5.0 list no pseudonyms, and cannot start from a rewritten directory.
+    if "pseudonyms" in access.save_access_list(session):
+        _remove_initial_members(session.transport.kit)
     return dict(erasure)
