@@ -182,6 +182,15 @@ def test_members_compare_again_in_a_new_primary_metric(cluster):
     assert not compare_challenger(kit, "wide", evaluate_release)
 
 
+def test_promotion_does_not_say_that_a_retired_challenger_trains(cluster):
+    admin = cluster.admin_kit
+    add_model(cluster, "wide", "--challenges", "default")
+    run_command(admin, "model", "release", 0, "--model", "wide")
+    assert "wide trains until" in run_command(admin, "models", "promote", "wide", "--force")
+    run_command(admin, "models", "retire", "wide")
+    assert "wide trains until" not in run_command(admin, "models", "promote", "wide", "--force")
+
+
 def test_refused_promotion_leaves_the_champions_attachments(cluster):
     admin, member = cluster.admin_kit, connect_to_model(cluster, "default")[0]
     add_model(cluster, "wide", "--challenges", "default")

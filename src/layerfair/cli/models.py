@@ -245,10 +245,11 @@ def promote_challenger(
         with connect(kit, timeout, model_name=comparison["champion_name"]) as champion:
             release = promote_release(challenger, champion, promotion, typer.echo)
             theirs, ours = (s.get("/v1/admin/settings")["settings"] for s in (champion, challenger))
+        states = {model["name"]: model["state"] for model in challenger.get(MODELS_PATH)["models"]}
     typer.echo(
         f"Release {release['number']} of {comparison['champion_name']} has the weights of release "
-        f"{number} of {name}, and its training continues from them. "
-        f"{name} trains until it is retired."
+        f"{number} of {name}, and its training continues from them."
+        + (f" {name} trains until it is retired." if states[name] == "training" else "")
     )
     if differences := [f"{k}={v}" for k, v in ours.items() if k != "paused" and theirs[k] != v]:
         typer.echo(
