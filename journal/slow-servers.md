@@ -92,6 +92,30 @@ The goal of 1.25 holds for the round in 11 of 12 cases, and for the acknowledgem
 download was 5.9 s against 1.4 s. The cause was not investigated. In the onset of 80 ms in run 1, two servers reported `slow_network` for one status sample each.
 The server with 10% of its CPU time also alternated between `slow_cpu` alone and with `metadata_unavailable`. A slow coordinator and starved servers were not run.
 
+### 0.5.0 against 0.6.0
+
+The same five clusters, with e91ea723 and 18011c30 alternately on another 32-core VM and etcd 3.5. Every record check passed. The CPUs waited for the host for 67, 1 and 34 s in the
+old runs, and for 49, 681 and 87 s in the new ones, so most differences are within the noise.
+
+| Condition | e91ea723 | 18011c30 |
+|---|---|---|
+| No delay | 3.39/0.32, 2.44/0.17, 3.26/0.32 | 3.08/0.32, 4.13/0.36, 3.72/0.34 |
+| 40 ms | 5.82/0.76, 5.46/0.56, 5.47/0.59 | 4.95/0.63, 6.96/0.74, 5.70/0.74 |
+| 80 ms | 8.52/1.01, 8.93/1.04, 8.22/0.92 | 10.21/4.52, 7.52/0.98, 7.79/1.02 |
+| 200 Mbit/s | 13.24/6.51, 11.89/4.97, 13.50/3.81 | 16.42/4.13, 15.78/4.74, 14.76/4.99 |
+| 200 Mbit/s, 80 ms | 15.79/4.52, 14.53/4.84, 15.43/5.00 | 16.58/7.12, 16.61/5.72, 14.91/5.92 |
+| Off, first cluster | 5.45/1.98, 2.12/0.21, 2.84/0.55 | 2.61/0.27, 4.11/0.45, 3.38/0.38 |
+| 10% CPU | 2.54/0.20, 2.41/0.27, 3.32/0.54 | 5.81/0.43, 3.06/0.29, 2.81/0.35 |
+| 100 Mbit/s | 2.45/0.20, 2.40/0.21, 2.50/0.49 | 2.74/0.60, 2.68/0.26, 2.67/0.29 |
+| Off, second cluster | 4.24/0.27, 2.16/0.20, 2.78/0.38 | 2.71/0.26, 4.07/0.53, 3.40/0.31 |
+| 5% loss | 2.72/0.26, 2.57/0.34, 2.96/0.31 | 3.36/0.55, 3.10/0.35, 2.97/0.25 |
+| fsync +80 ms | 2.34/0.29, 2.23/0.30, 2.29/0.23 | 2.33/0.39, 2.29/0.37, 2.26/0.24 |
+
+**With links of 200 Mbit/s and no delay, every new run is slower than every old one,** by 19% in the median, although the earlier runs of 50ab2be took up to 16.7 s. The cause was not found:
+an attempt to trace it on two cores was bound by their CPU time. In the first new run, six members' requests failed while a server had 10% of its CPU time, and a second server reported `metadata_unavailable`.
+
+`member_links.py` at 2 Mbit/s put 1.05-1.07 times the transfers' size on the link with both commits, and all 18 updates of the members with faults committed with each.
+
 ### False verdicts
 
 A verdict needs a score of 8. In about 22,000 probes of other tests' clusters, of the three sites and of starved servers, the highest
