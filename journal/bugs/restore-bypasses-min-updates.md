@@ -8,5 +8,5 @@
   again, so the round and its members waited for each other for ever. An existing test showed that stall, and was wrongly adapted. A tester of the
   fix found it, and both the change and the test's edit are undone.
 - **Fix:** The round closes as before. If fewer than `min_updates` of its updates apply, it rejects them all and publishes the same weights.
-- **Cost:** Those members lose one training, and their history until their next update.
+- **Cost:** Those members lose one training. At first they [lost their history](too-few-updates-delete-history.md) too.
 - **Test:** `tests/coordinator/test_guard_inputs.py::test_round_after_a_rollback_closes_and_aggregates_no_fewer_than_min_updates`

@@ -4,6 +4,5 @@
 - **Symptom:** With `min_updates = 4` and no fault, it reported `P3.data_lost`. After a change of `report_visibility` or `release_approval` during the run, it reported privacy violations or a lost release.
 - **Cause:** A round that a restore leaves with [too few updates](restore-bypasses-min-updates.md) rejects them by removing their members, and the checker took every removal for lost data.
   It also judged the whole history by the first status's settings, and the manual forbade changing only two of them.
-- **Fix:** A removal with that reason, in a round that applies no update, is no violation. If a status shows that one of five settings changed, the checker refuses a history with violations, and names the setting.
-- **Rejected:** Rejecting those updates without a removal would keep the members' stored updates. But the documented replay, which 0.5.0 has too, passes every rejected update to the aggregator, which would apply them.
-- **Test:** `tests/verification/test_history_checks.py`: `test_removal_for_too_few_updates_is_no_loss` and `test_changed_setting_is_named_instead_of_violations`.
+- **Fix:** Such a round [removes nobody](too-few-updates-delete-history.md). If a status shows that one of five settings changed, the checker refuses a history with violations, and names the setting.
+- **Test:** `tests/verification/test_history_checks.py::test_changed_setting_is_named_instead_of_violations`.

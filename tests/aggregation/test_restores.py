@@ -7,7 +7,7 @@ from scipy.stats import rankdata
 from sklearn.datasets import load_digits
 from support.paired_rounds import run_paired_round
 
-from layerfair import Evaluation, FairAggregator
+from layerfair import Evaluation, FairAggregator, MemberUpdate
 from layerfair.aggregation import AggregationSettings
 
 each_mode = pytest.mark.parametrize("is_paired", [False, True], ids=["unpaired", "paired"])
@@ -204,3 +204,15 @@ def test_training_passes_an_early_minimum_of_a_loss_that_it_does_not_minimize(is
     results = [result for _, result in run_scripted_rounds(get_loss, 100, is_paired)]
     assert sum(result.restore_reason is not None for result in results) <= 2 + is_paired
     assert results[-1].weights["w"][0] > 90
+
+
+def test_too_few_updates_are_rejected_and_keep_the_history():
+    aggregator = FairAggregator({"w": np.zeros(4, np.float32)})
+    updates = [MemberUpdate(key, {"w": np.ones(4, np.float32)}, 1.0, 10) for key in "abc"]
+    weights = aggregator.aggregate(updates).weights["w"].copy()
+    aggregator.settings = AggregationSettings(min_applied_updates=3)
+    result = aggregator.aggregate(updates[:2])
+    assert set(result.rejections) == {"a", "b"}
+    np.testing.assert_array_equal(result.weights["w"], weights)
+    assert set(aggregator.state.stored_member_ids) == {"a", "b", "c"}
+    assert not aggregator.aggregate(updates).rejections

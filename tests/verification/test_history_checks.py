@@ -4,7 +4,6 @@ import json
 import shutil
 import threading
 from dataclasses import replace
-from types import SimpleNamespace
 
 import ml_dtypes
 import numpy as np
@@ -17,10 +16,9 @@ from layerfair.client import Transport
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.receipts import ABORTED_ROUND_REASON, TOO_FEW_UPDATES_REASON
+from layerfair.protocol.receipts import ABORTED_ROUND_REASON
 from layerfair.tensors.model_file import FROZEN_METADATA_KEY, map_weights, write_model
 from layerfair.verification import Event, Fault, Workload, check_history, load_history
-from layerfair.verification.check_reports import check_removed_members
 from layerfair.verification.gaps import measure_gaps
 from layerfair.verification.member import WorkloadMember
 
@@ -414,16 +412,6 @@ def test_stall_counts_only_versions_that_apply_updates(
     fault = Fault("kill", start=0, end=30, outage_interval=outage_interval)
     _, [gap] = measure_gaps(replace(recorded_history, events=events, faults=[fault]))
     assert gap.stall_seconds == expected_seconds
-
-
-@pytest.mark.parametrize(
-    ("reason", "updates", "is_loss"),
-    [(TOO_FEW_UPDATES_REASON, [], False), (TOO_FEW_UPDATES_REASON, ["b"], True), ("x", [], True)],
-)
-def test_removal_for_too_few_updates_is_no_loss(reason, updates, is_loss):
-    rejected = [{"member_id": "a", "reason": reason}]
-    report = {"removed_member_ids": ["a"], "updates": updates, "rejected_updates": rejected}
-    assert any(check_removed_members(SimpleNamespace(final_reports={1: report}))) == is_loss
 
 
 def test_changed_setting_is_named_instead_of_violations(recorded_history):

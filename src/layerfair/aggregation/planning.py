@@ -44,6 +44,7 @@ from layerfair.aggregation.records import (
     UpdateSummary,
 )
 from layerfair.aggregation.settings import AggregationSettings
+from layerfair.protocol.receipts import TOO_FEW_UPDATES_REASON
 
 
 def plan_round(
@@ -87,6 +88,9 @@ def plan_round(
     elif regression:
         base_version, restore_reason = state.guard.last_good_version, regression
     else:
+        if len(updates) < settings.min_applied_updates:
+            rejections.update({update.member_id: TOO_FEW_UPDATES_REASON for update in updates})
+            updates = []
         settings = adapt_momentum(settings, state.step)
         live_ids = {update.member_id for update in updates}
         stand_in = admit_stand_in(settings, state, inputs, live_ids)

@@ -27,6 +27,7 @@ _RANGES = {
     "max_history_age": (0, 1e6),
     "max_history_share": (0, 0.49),
     "regression_loss_ratio": (1.01, 1e30),
+    "min_applied_updates": (1, 1e9),
 }
 
 
@@ -66,6 +67,8 @@ class AggregationSettings:
     # A version is discarded when most members' losses grow by more than this factor, which
     # ordinary steps do not reach. Such a jump of fewer members' losses is a shift of their data.
     regression_loss_ratio: float = 2.0
+    # A round with fewer applicable updates rejects them. Servers set it after a weight restore.
+    min_applied_updates: int = 1
 
     def __post_init__(self) -> None:
         if self.strategy not in get_args(Strategy):

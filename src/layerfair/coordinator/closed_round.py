@@ -15,7 +15,6 @@ from layerfair.aggregation.member_state import select_members
 from layerfair.aggregation.settings import Strategy
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Range, Snapshot
-from layerfair.protocol.receipts import TOO_FEW_UPDATES_REASON
 from layerfair.rounds import keys
 from layerfair.rounds.aborts import find_version_before_abort
 from layerfair.rounds.members import get_revoked_ids
@@ -104,15 +103,13 @@ async def read_closed_round(term: Term, state: RoundState, snapshot: Snapshot) -
         checkpoint = replace(checkpoint, state=checkpoint.state.drop_direction())
         record = replace(record, is_direction_dropped=True)
     record = _apply_revocations(snapshot, record, checkpoint, updates)
-    if record.is_closed_by_guard or any(
-        previous.lineage.is_discarded(u.base_version) for u in updates
-    ):
+    min_updates = int(record.round_settings.get("min_updates", 1))
+    has_discarded_base = any(previous.lineage.is_discarded(u.base_version) for u in updates)
+    if min_updates > 1 and (record.is_closed_by_guard or has_discarded_base):
         # An update or a revocation since the guard's check may have cancelled the restore. Updates
         # of discarded versions count toward the close, because their members may wait for it.
-        remaining = _remove_members(record, removal_reasons.keys())
-        applied = plan_closed_round(remaining, checkpoint, updates).updates
-        if len(applied) < int(record.round_settings.get("min_updates", 1)):
-            removal_reasons |= {update.member_id: TOO_FEW_UPDATES_REASON for update in applied}
+        settings = record.policy_settings | {"min_applied_updates": min_updates}
+        record = replace(record, policy_settings=settings)
     record = _remove_members(record, removal_reasons.keys())
     revisions = get_revision(snapshot, rejections_key), get_revision(snapshot, keys.REVOCATIONS)
     if newest := find_newest_result(snapshot):  # Publications delete those that are out of date.

@@ -5,7 +5,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 
-from layerfair.protocol.receipts import ABORTED_ROUND_REASON, TOO_FEW_UPDATES_REASON
+from layerfair.protocol.receipts import ABORTED_ROUND_REASON
 from layerfair.verification.check_scores import compute_worst_decile, list_wrong_scores
 from layerfair.verification.history import Document, History, Violation
 from layerfair.verification.timeline import (
@@ -79,17 +79,9 @@ def check_report_permanence(history: History) -> Iterator[Violation]:
 
 
 def check_removed_members(history: History) -> Iterator[Violation]:
-    """No member is revoked in a run, so a removal means that the servers lost its stored data.
-
-    A round that applies no update also removes those that a restore left below `min_updates`.
-    """
+    """No member is revoked in a run, so a removal means that the servers lost its stored data."""
     for round_number, report in history.final_reports.items():
-        too_few_ids = {
-            update["member_id"]
-            for update in report["rejected_updates"]
-            if update["reason"] == TOO_FEW_UPDATES_REASON and not report["updates"]
-        }
-        if member_ids := [key for key in report["removed_member_ids"] if key not in too_few_ids]:
+        if member_ids := report["removed_member_ids"]:
             yield Violation("P3.data_lost", f"round {round_number} continued without {member_ids}")
 
 

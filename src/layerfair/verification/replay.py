@@ -7,13 +7,13 @@ each round's momentum is the published direction, not the replayed one.
 
 import glob
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
-from layerfair.aggregation import LayerReport
+from layerfair.aggregation import AggregationSettings, LayerReport
 from layerfair.in_process import AggregationResult, Encodings, FairAggregator, MemberUpdate, Release
 from layerfair.protocol.encodings import BIT_COUNTS
 from layerfair.protocol.evaluation import Evaluation
@@ -183,9 +183,7 @@ def _replay_round(
     release: Release | None,
     stand_in: StandIn | None,
 ) -> AggregationResult:
-    aggregator.settings = replace(
-        aggregator.settings, strategy=report["strategy"], **report["policy_settings"]
-    )
+    aggregator.settings = AggregationSettings(report["strategy"], **report["policy_settings"])
     result = aggregator.aggregate(
         updates,
         {member_id: Evaluation(**values) for member_id, values in report["evaluations"].items()},
