@@ -117,10 +117,8 @@ def test_round_after_a_rollback_closes_and_aggregates_no_fewer_than_min_updates(
     assert (admin.wait_for_report(3)["update_count"], unchanged.digest) == (0, restored.digest)
     assert "min_updates" in members[2].get_json("/v1/updates/second")["reason"]
     report = admin.wait_for_report(3)  # A removal would delete the member's stored update.
-    assert (report["removed_member_ids"], report["policy_settings"]["min_applied_updates"]) == (
-        [],
-        3,
-    )
+    assert report["removed_member_ids"] == []
+    assert report["policy_settings"]["min_applied_updates"] == 3
     for member in members:
         assert member.put_update("third", unchanged).status == 200
     evaluate_next_version(3)

@@ -88,7 +88,7 @@ def plan_round(
     elif regression:
         base_version, restore_reason = state.guard.last_good_version, regression
     else:
-        if len(updates) < settings.min_applied_updates:
+        if len(updates) < (settings.min_applied_updates or 0):
             rejections.update({update.member_id: TOO_FEW_UPDATES_REASON for update in updates})
             updates = []
         settings = adapt_momentum(settings, state.step)

@@ -68,7 +68,7 @@ class AggregationSettings:
     # ordinary steps do not reach. Such a jump of fewer members' losses is a shift of their data.
     regression_loss_ratio: float = 2.0
     # A round with fewer applicable updates rejects them. Servers set it after a weight restore.
-    min_applied_updates: int = 1
+    min_applied_updates: int | None = None
 
     def __post_init__(self) -> None:
         if self.strategy not in get_args(Strategy):
@@ -77,7 +77,7 @@ class AggregationSettings:
             )
         for name, (minimum, maximum) in _RANGES.items():
             value = getattr(self, name)
-            if value is None and name.endswith("_step_size"):
+            if value is None and name.endswith(("_step_size", "_updates")):
                 continue
             is_number = isinstance(value, Real) and not isinstance(value, bool)
             if not (is_number and minimum <= value <= maximum):
