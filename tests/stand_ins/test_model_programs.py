@@ -100,6 +100,22 @@ def test_program_has_the_gradients_of_a_forward_pass_with_no_grad(tmp_path):
     assert not np.any(results[0].get("second.weight", 0))
 
 
+@pytest.mark.parametrize(
+    "select_tensor",
+    [lambda _, x: x, lambda _, x: x.chunk(2, 1)[0], lambda model, _: model.head.weight],
+)
+def test_no_grad_block_that_modifies_an_outer_tensor_is_refused(tmp_path, select_tensor):
+    class ClampingModel(FrozenBlockModel):
+        def forward(self, numbers):
+            hidden = self.first(numbers)
+            with torch.no_grad():
+                select_tensor(self, hidden).clamp_(-1, 1)
+            return self.head(hidden)
+
+    with pytest.raises(InvalidModelError, match="modifies a tensor from outside"):
+        publish_model(tmp_path, ClampingModel(), example_inputs=torch.ones(2, 5))
+
+
 def test_autocast_in_the_forward_pass_is_named_as_the_obstacle(tmp_path):
     module = FrozenBlockModel(lambda: torch.autocast("cpu"))
     with pytest.raises(InvalidModelError, match=r"forward uses torch\.autocast"):

@@ -175,6 +175,21 @@ class _NamedCall(nn.Module):
         return call_module(self.module, dict(zip(self._input_names, inputs, strict=True)))
 
 
+def _check_block_operands(block: fx.Graph) -> None:
+    """Raise if it modifies an operand or a view of one, whose later uses would be detached."""
+    aliases = set(block.find_nodes(op="placeholder"))
+    for node in block.nodes:
+        if aliases.isdisjoint(node.all_input_nodes[:1]):
+            continue
+        schema = getattr(node.target, "_schema", None)
+        if schema and schema.is_mutable:
+            raise InvalidModelError(
+                f"forward modifies a tensor from outside a torch.no_grad() block with {node.target}"
+            )
+        if schema is None or any(result.alias_info for result in schema.returns):
+            aliases.add(node)
+
+
 def _inline_gradient_blocks(module: fx.GraphModule) -> None:
     """Replace each `torch.no_grad()` block by its operators, applied to detached tensors."""
     graph, detach = module.graph, torch.ops.aten.detach.default
@@ -190,6 +205,7 @@ def _inline_gradient_blocks(module: fx.GraphModule) -> None:
         inner = getattr(module, block.target).graph
         with graph.inserting_before(node):
             if not is_enabled:
+                _check_block_operands(inner)
                 operands = [graph.call_function(detach, (operand,)) for operand in operands]
             placeholders = inner.find_nodes(op="placeholder")
             outputs: Any = graph.graph_copy(inner, dict(zip(placeholders, operands, strict=True)))
