@@ -16,7 +16,7 @@ EXEMPT_MODULES = {
     *("solvers", "passes", "geometry", "kernels", "packed_matrix", "fairness_score", "migration"),
     # The regression guard and the release rule, which choose among versions.
     *("regression", "good_losses", "releases", "paired_comparison", "candidate_schedule"),
-    *("member_harm", "fall_counts", "initial_version"),
+    *("member_harm", "fall_counts", "auc_resolution", "initial_version"),
 }
 # Format versions, valid ranges, floating-point limits, and the guard's setting.
 EXEMPT_NAMES = {
