@@ -9,7 +9,7 @@ import pandas as pd
 import pytest
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
-from support.commands import read_json, run_command
+from support.commands import add_credential, read_json, run_command
 from support.moves import finish_move, prepare_move
 from support.raw_api import RawApi
 
@@ -195,3 +195,18 @@ def test_restores_repeat_later_publications(tmp_path):
             assert member.request("GET", "/v1/admin/statistics/open/publication").status == 403
         shutil.rmtree(source.directory)
         source = restored
+
+
+def test_restore_repeats_a_publication_with_an_unlinked_kit(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    with start_cluster(tmp_path / "source") as source:
+        named_kit = add_credential(source.admin_kit, "alice", "administrator")
+        run_command(source.admin_kit, "backup", "create", tmp_path / "backup")
+        with StatisticsClient(shutil.copytree(named_kit, tmp_path / "kit")) as admin:
+            admin.create_request("march", ["amount"], min_member_count=3)
+            for seed, kit in enumerate(source.member_kits.values()):
+                contribute(kit, "march", seed)
+            result = admin.publish_result("march")
+    restored = restore_cluster(source, tmp_path / "backup", tmp_path / "new", server_count=1)
+    with restored, StatisticsClient(restored.admin_kit) as admin:
+        assert admin.fetch_result("march") == result

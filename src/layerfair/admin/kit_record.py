@@ -7,7 +7,7 @@ share their records, so it does not matter which of them a command or a restore 
 import json
 import logging
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -210,11 +210,16 @@ def list_linked_kits(
     return kits
 
 
+def list_record_directories(kit: Kit) -> list[Path]:
+    """Return every directory in which a command may have recorded something for `kit`."""
+    return [*(linked.directory for linked in list_linked_kits(kit)), _get_fallback_directory(kit)]
+
+
 def read_record(kit: Kit) -> KitRecord:
     """Return the union of the linked kits' records, without the links."""
-    union = _read_file(_get_fallback_directory(kit))
-    for linked in list_linked_kits(kit):
-        union = union.merge(_read_file(linked.directory))
+    union = KitRecord()
+    for directory in list_record_directories(kit):
+        union = union.merge(_read_file(directory))
     return KitRecord(
         revoked_hashes=union.revoked_hashes,
         highest_version=union.highest_version,
@@ -223,12 +228,13 @@ def read_record(kit: Kit) -> KitRecord:
     )
 
 
-def extend_record(kit: Kit, addition: KitRecord) -> None:
-    """Add `addition` durably, also to the linked kits, which may outlive this one.
+def write_to_records(kit: Kit, write_file: Callable[[Path], bool], is_empty: bool = False) -> None:
+    """Call `write_file` with the directories of `kit` and of the linked kits, which may outlive it.
 
-    If no link leads to a deployment directory, a restore finds it in the user's state directory.
+    It returns whether it has changed a file. If no link leads to a deployment directory, a restore
+    finds the file in the user's state directory, unless `is_empty`.
     """
-    if extend_file(directory := get_record_directory(kit), addition) and not is_writable(kit):
+    if write_file(directory := get_record_directory(kit)) and not is_writable(kit):
         logger.warning(
             "%s is not writable, so the change is recorded in %s. Only a restore by this user on "
             "this machine reads that, so take a new backup.",
@@ -237,8 +243,13 @@ def extend_record(kit: Kit, addition: KitRecord) -> None:
         )
     linked_kits = list(filter(is_writable, list_linked_kits(kit)))
     for linked in linked_kits:
-        extend_file(linked.directory, addition)
-    if addition != KitRecord() and not any(map(is_in_deployment, linked_kits)):
+        write_file(linked.directory)
+    if not is_empty and not any(map(is_in_deployment, linked_kits)):
         with suppress(OSError, ConfigurationError):  # The deployment directory may be elsewhere.
             create_directory(directory := _get_fallback_directory(kit))
-            extend_file(directory, addition)
+            write_file(directory)
+
+
+def extend_record(kit: Kit, addition: KitRecord) -> None:
+    """Add `addition` durably, wherever a restore reads it."""
+    write_to_records(kit, lambda path: extend_file(path, addition), addition == KitRecord())

@@ -4,17 +4,12 @@ A second result under the same name, or one that is not compared with the first,
 member's values by their difference.
 """
 
-from collections.abc import Iterable
+import os
 from pathlib import Path
 
 from layerfair._support.files import inherit_owner, replace_file
 from layerfair._support.serialization import decode_stored_json, encode_json
-from layerfair.admin.kit_record import (
-    get_record_directory,
-    is_writable,
-    list_linked_kits,
-    lock_records,
-)
+from layerfair.admin.kit_record import list_record_directories, lock_records, write_to_records
 from layerfair.admin.session import AdminSession
 from layerfair.client.errors import ApiError
 from layerfair.errors import ConfigurationError
@@ -29,10 +24,6 @@ def _write_publication(kit_directory: Path, name: str, content: bytes) -> None:
     inherit_owner(kit_directory / _DIRECTORY_NAME)
 
 
-def _list_record_directories(kit: Kit, linked_kits: Iterable[Kit]) -> list[Path]:
-    return [get_record_directory(kit), *(linked.directory for linked in linked_kits)]
-
-
 def save_publication(session: AdminSession, name: str) -> None:
     """Record it in the session's kit, and in the kits that are linked to that."""
     try:
@@ -41,13 +32,14 @@ def save_publication(session: AdminSession, name: str) -> None:
         if error.status == 404:  # The servers run 0.5.0.
             return
         raise
-    kit = session.transport.kit
+
+    def write_file(directory: Path) -> bool:
+        with lock_records(directory):
+            _write_publication(directory, name, content)
+        return True
+
     try:
-        for directory in {
-            *_list_record_directories(kit, filter(is_writable, list_linked_kits(kit)))
-        }:
-            with lock_records(directory):
-                _write_publication(directory, name, content)
+        write_to_records(session.transport.kit, write_file)
     except (OSError, ConfigurationError) as error:
         raise ConfigurationError(
             f"statistics {name!r} are published, but that cannot be recorded: {error}. Take a new "
@@ -56,7 +48,8 @@ def save_publication(session: AdminSession, name: str) -> None:
 
 
 def _find_files(kit: Kit) -> dict[str, Path]:
-    directories = reversed(_list_record_directories(kit, list_linked_kits(kit)))
+    # Unlike Path.glob, os.path.isdir does not raise if the user's home is not accessible.
+    directories = filter(os.path.isdir, reversed(list_record_directories(kit)))
     return {path.stem: path for d in directories for path in d.glob(f"{_DIRECTORY_NAME}/*.json")}
 
 
