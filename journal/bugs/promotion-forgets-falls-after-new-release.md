@@ -6,5 +6,7 @@
 - **Fix:** `check_earlier_falls` refuses the promotion while over k members' latest comparisons are outdated and show a clear fall. They count for three release intervals of the challenger,
   as [a fall on a lost candidate](refused-candidate-wins-in-absence.md) delays three candidates.
 - **Not chosen:** Counting them without a time limit. A challenger's first releases are worse for everybody, so members that have been absent since would prevent every promotion without `--force`.
-- **Limit:** A later or forced promotion does not list those members.
-- **Test:** `test_recent_falls_of_members_that_have_not_compared_again_prevent_a_promotion`.
+- **Second fix:** A review found that a promotion despite such falls, forced or with up to k of them, listed nobody. It now lists those members.
+- **Open:** A later promotion does not. Only each member's latest comparison is stored, so an old fall of one group looks like one that all members shared.
+  Listing them all would make the loaders refuse the promoted model for every member that has been absent since the challenger's first releases.
+- **Test:** `test_recent_falls_of_members_that_have_not_compared_again_prevent_a_promotion`, `test_promotion_lists_a_member_that_has_not_compared_since_its_fall`, whose second case is an expected failure.

@@ -1,5 +1,7 @@
 """A member's clear fall on a lost candidate counts for later ones while that member is absent."""
 
+from dataclasses import replace
+
 import pytest
 
 from layerfair._support.serialization import decode_json, encode_json
@@ -10,8 +12,10 @@ from layerfair.aggregation.release_lifecycle import (
     ReleaseLifecycle,
     RolledBack,
     advance_releases,
+    drop_discarded_falls,
 )
 from layerfair.aggregation.releases import PairedEvaluation, ReleaseState, decide_candidate
+from layerfair.protocol.lineage import Lineage, LineageEntry
 
 MEMBER_IDS = [f"m{index:02}" for index in range(60)]
 GROUP_IDS = tuple(MEMBER_IDS[:10])
@@ -67,7 +71,29 @@ def test_fall_that_has_ended_or_that_most_members_shared_delays_nothing(scores):
 
 
 @pytest.mark.parametrize("event", [CandidateDiscarded(), ReleaseAdded(5), RolledBack()])
-def test_fall_ends_with_its_training_or_its_release(event):
+def test_fall_outlasts_an_event_that_neither_lists_it_nor_discards_its_training(event):
     _, state = advance_releases(ReleaseLifecycle(), decide_scores(ReleaseState(), 0.6)[1], event)
+    assert decide_scores(state, None)[0].outcome == "lost"
+
+
+def test_fall_ends_with_a_release_that_lists_it():
+    _, state = decide_scores(ReleaseState(), 0.6)
+    state = replace(state, falls=state.refused_falls)
+    _, state = advance_releases(ReleaseLifecycle(), state, ReleaseAdded(5))
     decision, _ = decide_scores(state, None)
-    assert (decision.outcome, decision.harmed_member_ids) == ("won", ())
+    assert (decision.outcome, decision.harmed_member_ids) == ("won", GROUP_IDS)
+
+
+@pytest.mark.parametrize(
+    ("restored_version", "expected_outcome"),
+    [(None, "won"), (5, "won"), (10, "won"), (11, "lost"), (19, "lost"), (22, "lost")],
+)
+def test_fall_ends_once_all_training_since_the_release_is_discarded(
+    restored_version, expected_outcome
+):
+    cause = "replacement" if restored_version is None else "restore"
+    lineage = Lineage((LineageEntry(25, restored_version, cause),))
+    versions = {"release_version": 10, "candidate_version": 20, "latest_version": 35}
+    state = drop_discarded_falls(decide_scores(ReleaseState(), 0.6)[1], lineage, **versions)
+    decision, _ = decide_scores(state, None)
+    assert (decision.outcome, decision.harmed_member_ids) == (expected_outcome, ())

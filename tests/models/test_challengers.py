@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from support.cluster import start_cluster
 from support.commands import read_json, run_command
+from support.known_issues import check_promise, mark_known_issue
 from support.members import EVALUATION, PerturbedModel
 from support.models import add_model, connect_to_model, create_weights
 
@@ -162,6 +163,36 @@ def test_recent_falls_of_members_that_have_not_compared_again_prevent_a_promotio
         if expected_code:
             compare_accuracy(fallen_kits[0], 0.9)
             run_command(admin, "models", "promote", "wide")
+
+
+@pytest.mark.parametrize(
+    "round_count",
+    [1, pytest.param(4, marks=mark_known_issue("falls on old releases of a challenger expire"))],
+)
+def test_promotion_lists_a_member_that_has_not_compared_since_its_fall(tmp_path, round_count):
+    options = {"round_seconds": 0.1, "release_approval": "manual", "release_interval": 1}
+    with start_cluster(tmp_path, **options) as cluster:
+        admin, kits = cluster.admin_kit, cluster.member_kits
+        (_, first_kit), (fallen_id, fallen_kit), (_, recovered_kit) = kits.items()
+        run_command(admin, "model", "release", 0)
+        add_model(cluster, "wide", "--challenges", "default")
+        run_command(admin, "model", "release", 0, "--model", "wide")
+
+        def compare_accuracy(kit, accuracy):
+            scores = {"wide": accuracy, "default": 0.8}
+            assert compare_challenger(kit, "wide", lambda n, _: Evaluation(0.5, scores[n], 1000))
+
+        for kit in (fallen_kit, recovered_kit):
+            compare_accuracy(kit, 0.5)
+        member = connect_to_model(cluster, "wide")[0]
+        for _ in range(round_count):
+            member.complete_round()
+        run_command(admin, "model", "release", round_count, "--model", "wide")
+        for kit in (first_kit, recovered_kit):
+            compare_accuracy(kit, 0.9)
+        run_command(admin, "models", "promote", "wide")
+        harmed_ids = read_json(admin, "report", "--release").get("harmed_member_ids")
+    check_promise(harmed_ids == [fallen_id], harmed_ids)
 
 
 def test_members_compare_again_in_a_new_primary_metric(cluster):

@@ -9,6 +9,7 @@ from layerfair.aggregation.releases import ReleaseState
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.metadata.grouping import group_transactions
+from layerfair.protocol.lineage import Lineage, LineageEntry
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation
 from layerfair.rounds.members import list_member_records
@@ -100,6 +101,31 @@ async def test_restore_keeps_the_falls_on_lost_candidates(store):
     backup = await store.read(keys.build_range(""))
     restore = transitions.renumber_releases(backup, transitions.SKIPPED_VERSION_COUNT, 0, {})
     assert decode_json(ReleaseState, restore.puts[keys.DECISION_STATE]) == state
+
+
+@pytest.mark.parametrize(
+    ("lineage_entries", "version", "expected_listed_ids", "expected_refused_ids"),
+    [
+        ((), 7, (), ("a",)),
+        ((), 9, ("a",), ()),
+        ([(10, 7, "restore")], 7, (), ("a",)),
+        ([(10, 5, "restore")], 10, (), ()),
+        ([(10, None, "replacement")], 10, (), ()),
+    ],
+)
+async def test_administrators_release_lists_or_keeps_a_fall_unless_its_training_is_discarded(
+    store, lineage_entries, version, expected_listed_ids, expected_refused_ids
+):
+    for name in ("release", "open", "close"):
+        assert await store.commit(await plan_change(store, name))
+    state = ReleaseState(refused_falls={"a": MemberFall("auc", 0.9, -6)})
+    lineage = Lineage(tuple(LineageEntry(*entry) for entry in lineage_entries))
+    records = {keys.DECISION_STATE: state, keys.PUBLISHED: Published(10, MODEL, 0, lineage=lineage)}
+    await store.commit(Transaction(puts={k: encode_json(item) for k, item in records.items()}))
+    change = transitions.ReleaseChange(await store.read(*transitions.CHANGE_RANGES), 0, {})
+    change.add_release(RetainedVersion(version, MODEL, 0), (), "administrator", "")
+    assert tuple(change.decision_state.falls) == expected_listed_ids
+    assert tuple(change.decision_state.refused_falls) == expected_refused_ids
 
 
 async def test_no_release_gets_a_number_that_a_restore_would_reuse(store):

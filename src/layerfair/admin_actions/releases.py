@@ -8,6 +8,7 @@ from typing import Any
 from layerfair.admin_actions.attachments import refuse_later_attachments
 from layerfair.admin_actions.audit import Action, Change
 from layerfair.admin_actions.round_control import VersionChangedError, get_retained_version
+from layerfair.aggregation.member_harm import add_clear_falls
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
@@ -52,10 +53,12 @@ def release_version(
     last_known: LastKnownByVersion,
     promotion: Mapping[str, Any] | None = None,
     comparisons: Sequence[StoredComparison] = (),
+    recent_comparisons: Sequence[StoredComparison] = (),
 ) -> Action:
     """Release `version`, with a report of its `scores`, which are None if it was not retained.
 
-    `comparisons` are those of the challenger's release, in a `promotion`.
+    `comparisons` are those of the challenger's release, in a `promotion`. For the other members,
+    a clear fall in `recent_comparisons`, which include its earlier releases, counts.
     Retention deletes the key that this compares, so a released model is never collected.
     """
     version_key = keys.build_key(keys.VERSIONS, version)
@@ -72,10 +75,14 @@ def release_version(
         if scores is None:
             raise VersionChangedError(version)
         evaluations, earlier_scores = scores
-        if (current := change.releases.current) and comparisons:
+        if (current := change.releases.current) and (comparisons or recent_comparisons):
             compared = [item for item in comparisons if item.digests[1] == current.model.digest]
             state = change.decision_state
             falls = record_promotion_falls(state.falls, compared, change.primary_metric)
+            compared_ids = {item.challenger.member_id for item in compared}
+            outdated = [c for c in recent_comparisons if c.challenger.member_id not in compared_ids]
+            earlier_falls = record_promotion_falls({}, outdated, change.primary_metric)
+            falls = add_clear_falls(falls, earlier_falls)
             change.decision_state = replace(state, falls=falls, winner=None)
         release = change.add_release(retained, evaluations, "administrator", reason, earlier_scores)
         comparison = Transaction(get_revisions(snapshot, version_key))

@@ -205,3 +205,11 @@ def record_falls(
 def list_clear_falls(falls: Mapping[str, MemberFall]) -> tuple[str, ...]:
     """Return the IDs of the members whose fall is clear."""
     return tuple(key for key, fall in falls.items() if fall.is_clear)
+
+
+def add_clear_falls(
+    falls: Mapping[str, MemberFall], other_falls: Mapping[str, MemberFall]
+) -> dict[str, MemberFall]:
+    """Return `falls` with the clear `other_falls` of the members that have no clear fall yet."""
+    added_ids = set(list_clear_falls(other_falls)).difference(list_clear_falls(falls))
+    return dict(sorted({**falls, **{key: other_falls[key] for key in added_ids}}.items()))

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field, replace
 from typing import Self, TypeVar
 
 from layerfair.aggregation.candidate_schedule import CandidateSchedule
+from layerfair.aggregation.member_harm import list_clear_falls
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.releases import (
     ReleaseDecision,
@@ -15,6 +16,7 @@ from layerfair.aggregation.releases import (
     have_releases_stalled,
     reset_comparisons,
 )
+from layerfair.protocol.lineage import Lineage
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -109,13 +111,15 @@ def advance_releases(
         case CandidateDecided():
             lifecycle, state = _apply_decision(lifecycle, state, event)
         case CandidateDiscarded():
-            state = replace(state, decline_count=0, refused_falls={})
+            state = replace(state, decline_count=0)
         case ReleaseAdded(latest_version):
             lifecycle = replace(lifecycle, decided_version=latest_version, restore_round=None)
-            state = replace(reset_comparisons(state), refused_falls={})
+            listed_ids = set(list_clear_falls(state.falls))
+            unlisted = {key: f for key, f in state.refused_falls.items() if key not in listed_ids}
+            state = replace(reset_comparisons(state), refused_falls=unlisted)
         case RolledBack():
             lifecycle = replace(lifecycle, restore_round=None)
-            state = replace(reset_comparisons(state), refused_falls={})
+            state = reset_comparisons(state)
         case RestoreCancelled() if lifecycle.restore_round is not None:
             lifecycle = replace(lifecycle, restore_round=None)
             state = replace(state, has_restored=False)
@@ -156,6 +160,23 @@ def _apply_decision(
 
 def _count_delays(state: ReleaseState) -> int:
     return state.delayed_count + state.harm_delay_count
+
+
+def drop_discarded_falls(
+    state: ReleaseState,
+    lineage: Lineage,
+    *,
+    release_version: int,
+    candidate_version: int,
+    latest_version: int,
+) -> ReleaseState:
+    """End `refused_falls` if all training between the release and the last candidate is gone."""
+    if not lineage.is_discarded(candidate_version) or any(
+        versions.start <= candidate_version and versions[-1] > release_version
+        for versions in lineage.list_ancestor_ranges(latest_version)
+    ):
+        return state
+    return replace(state, refused_falls={})
 
 
 def should_release_rollback(

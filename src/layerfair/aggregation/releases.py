@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 from layerfair.aggregation.fall_counts import has_many_falls
 from layerfair.aggregation.initial_version import is_worse_than_initial
 from layerfair.aggregation.member_harm import (
+    add_clear_falls,
     count_clear_changes,
     excuse_levelling,
     has_balanced_accuracy_collapsed,
@@ -95,7 +96,7 @@ class ReleaseState:
     winner: Winner | None = None
     # The members that the release serves worse than an earlier one did.
     falls: dict[str, MemberFall] = field(default_factory=dict)
-    # The clear falls on lost candidates since the release, by members that have been absent since.
+    # The clear falls on lost candidates, by members that have been absent and unlisted since.
     refused_falls: dict[str, MemberFall] = field(default_factory=dict)
 
     @property
@@ -347,9 +348,7 @@ def _compare_models(
             scores = dict(zip(pairs.member_ids, pairs.candidate.tolist(), strict=True))
             counts = {key: m.missed_count for key, m in known.items() if m.missed_count}
             falls = record_falls(state.falls, measured, compared, outlier_limit, primary_metric)
-            listed_ids = list_clear_falls(falls)
-            falls |= {key: fall for key, fall in absent_falls.items() if key not in listed_ids}
-            falls = dict(sorted(falls.items()))
+            falls = add_clear_falls(falls, absent_falls)
             state = replace(state, winner=Winner(scores, counts, absence_cost, falls))
         # If most members clearly fall too, the present ones show whether a later one has recovered.
         elif get_lower_median(compared[-1].gains) >= -compute_clear_change(compared[-1]):

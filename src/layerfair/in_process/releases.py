@@ -25,6 +25,7 @@ from layerfair.aggregation.release_lifecycle import (
     ReleaseLifecycle,
     RolledBack,
     advance_releases,
+    drop_discarded_falls,
     should_release_rollback,
 )
 from layerfair.aggregation.releases import (
@@ -226,6 +227,13 @@ class ReleaseTracker:
             record.averaged_count = 0
             if state.lineage.is_discarded(record.candidate_version):
                 record.apply_event(CandidateDiscarded())
+                record.state = drop_discarded_falls(
+                    record.state,
+                    state.lineage,
+                    release_version=record.release.version if record.release else 0,
+                    candidate_version=record.candidate_version,
+                    latest_version=state.version,
+                )
                 self._models.pop("candidate", None)
         if "candidate" in self._models:
             self._record_initial_losses(state, versions)

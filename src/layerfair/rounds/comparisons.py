@@ -138,6 +138,14 @@ def record_promotion_falls(
     return record_falls(falls, evaluations, all_pairs[:1], outlier_limit, primary_metric)
 
 
+def select_recent_comparisons(
+    comparisons: Sequence[StoredComparison], challenger: Release, interval: int
+) -> list[StoredComparison]:
+    """`challenger` is that model's current release, and `interval` its `release_interval`."""
+    min_version = challenger.version - _RECENT_INTERVAL_COUNT * interval
+    return [item for item in comparisons if item.challenger.version >= min_version]
+
+
 def check_earlier_falls(
     result: ComparisonResult,
     comparisons: Sequence[StoredComparison],
@@ -148,8 +156,7 @@ def check_earlier_falls(
 
     `interval` is the challenger's `release_interval`.
     """
-    min_version = releases.challenger.version - _RECENT_INTERVAL_COUNT * interval
-    recent = [item for item in comparisons if item.challenger.version >= min_version]
+    recent = select_recent_comparisons(comparisons, releases.challenger, interval)
     outdated = [item for item in recent if not item.is_current(releases)]
     count = len(list_clear_falls(record_promotion_falls({}, outdated, releases.primary_metric)))
     if result.harm or count <= compute_outlier_limit(len(recent)):

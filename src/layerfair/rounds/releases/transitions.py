@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation.candidate_schedule import CandidateSchedule
-from layerfair.aggregation.member_harm import list_clear_falls
+from layerfair.aggregation.member_harm import add_clear_falls, list_clear_falls
 from layerfair.aggregation.records import MemberLoss
 from layerfair.aggregation.release_lifecycle import (
     CandidateDecided,
@@ -18,6 +18,7 @@ from layerfair.aggregation.release_lifecycle import (
     RestoreCancelled,
     RolledBack,
     advance_releases,
+    drop_discarded_falls,
     should_release_rollback,
 )
 from layerfair.aggregation.releases import (
@@ -128,6 +129,16 @@ class ReleaseChange:
         self.releases = get_releases(self.snapshot)
         self.decision_state = get_decision_state(self.snapshot)
         self.primary_metric = get_primary_metric(self.snapshot)
+        current, last_candidate = self.releases.current, self.releases.last_candidate
+        if self.decision_state.refused_falls and current and last_candidate:
+            published = get_record(self.snapshot, keys.PUBLISHED, Published)
+            self.decision_state = drop_discarded_falls(
+                self.decision_state,
+                published.lineage,
+                release_version=current.version,
+                candidate_version=last_candidate.version,
+                latest_version=published.version,
+            )
 
     def apply_event(self, event: ReleaseEvent) -> None:
         self.releases, self.decision_state = advance_releases(
@@ -212,6 +223,10 @@ class ReleaseChange:
             steps = ()
             if origin == "administrator":
                 self._advance_absence_margin(source.version, last_candidate)
+                if last_candidate and last_candidate.version <= source.version:
+                    state = self.decision_state
+                    falls = add_clear_falls(state.falls, state.refused_falls)
+                    self.decision_state = replace(state, falls=falls)
         else:  # Members find their local tensors for a restored release by this number.
             release = replace(
                 release,
@@ -441,9 +456,7 @@ def renumber_releases(
         next_candidate_number=first_version + 1,
     )
     if current := previous.current:
-        refused_falls = change.decision_state.refused_falls  # Their training continues.
         change.add_release(current, (), "backup", f"{reason} of release {current.number}")
-        change.decision_state = replace(change.decision_state, refused_falls=refused_falls)
     change.releases = replace(
         previous,
         current=change.releases.current,

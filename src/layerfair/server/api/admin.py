@@ -31,7 +31,7 @@ from layerfair.config import SERIAL_PATTERN, parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.comparisons import StoredComparison
+from layerfair.rounds.comparisons import StoredComparison, select_recent_comparisons
 from layerfair.rounds.credentials import NamedCredential, list_named_credentials
 from layerfair.rounds.erasures import ERASED_HASH_RANGE, get_pseudonyms, list_erased_hashes
 from layerfair.rounds.last_known import LastKnownByVersion
@@ -368,13 +368,19 @@ async def export_weights(
     return await send_model(request, selection, range(offset, size) if offset else None)
 
 
-async def _read_comparisons(request: web.Request, challenger_name: str) -> list[StoredComparison]:
-    """Return the members' comparisons of that model's current release."""
+async def _read_comparisons(
+    request: web.Request, challenger_name: str
+) -> tuple[list[StoredComparison], list[StoredComparison]]:
+    """Return the members' comparisons of that model's current release, and of its recent ones."""
     metadata = (await request.app[SERVED_MODELS].read_model(challenger_name)).context.metadata
-    snapshot = await metadata.read(keys.RELEASES, keys.build_range(keys.COMPARISONS))
-    release = get_releases(snapshot).current
+    snapshot = await metadata.read(
+        keys.RELEASES, *keys.SETTINGS_KEYS, keys.build_range(keys.COMPARISONS)
+    )
+    if (release := get_releases(snapshot).current) is None:
+        return [], []
     stored = list_records(snapshot, keys.COMPARISONS, StoredComparison)
-    return [item for item in stored if release and item.digests[0] == release.model.digest]
+    recent = select_recent_comparisons(stored, release, get_settings(snapshot).release_interval)
+    return [item for item in stored if item.digests[0] == release.model.digest], recent
 
 
 @routes.post("/v1/admin/releases")
@@ -398,7 +404,7 @@ async def add_release(request: web.Request) -> web.Response:
         # An erasure does not search nested objects in the audit log.
         promotion = body.promotion.model_dump(exclude={"comparison": {"harmed_member_ids"}})
         comparisons = await _read_comparisons(request, body.promotion.challenger_name)
-        return release_version(body.version, scores, last_known, promotion, comparisons)
+        return release_version(body.version, scores, last_known, promotion, *comparisons)
 
     await apply_release_action(context, create_action, origin := parse_origin(request))
     return web.json_response(
