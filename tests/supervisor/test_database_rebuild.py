@@ -19,6 +19,7 @@ from layerfair.supervisor.content_digest import ContentDigest, DigestTracker
 from layerfair.supervisor.database_checkpoint import save_checkpoint
 from layerfair.supervisor.database_rebuild import finish_rebuild, rebuild_database
 from layerfair.supervisor.etcd_process import get_database_path, get_etcd_directory
+from layerfair.supervisor.file_scrub import mark_database_damaged
 from layerfair.supervisor.key_repair import get_retained_database_path, retain_database
 from layerfair.supervisor.log_history import LogHistory, get_entry_id, read_log_history
 from layerfair.supervisor.provenance import Provenance
@@ -224,6 +225,16 @@ async def test_files_stay_if_a_part_is_missing(tmp_path, case):
     peers = {"no_peer": LogPeers(), "other_terms": LogPeers(HEADER + list_entries(2, 1, 130))}
     files = read_member_files(config)
     assert not await rebuild_database(config, peers.get(case, PEERS), allows_placeholder=False)
+    assert read_member_files(config) == files
+
+
+async def test_database_that_an_operator_has_marked_is_not_rebuilt(tmp_path):
+    """The marker would outlast the rebuild, so etcd would stop for another after each start."""
+    config = receive_snapshot(create_member(tmp_path))
+    config.servers = range(3)
+    mark_database_damaged(config)
+    files = read_member_files(config)
+    assert not await rebuild_database(config, PEERS, allows_placeholder=False)
     assert read_member_files(config) == files
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from supervisor.test_malformed_databases import clear_root_page
 from support.cluster import wait_until
 from support.commands import run_command
 from support.known_issues import check_promise, mark_known_issue
@@ -35,11 +36,12 @@ from support.metadata_cluster import (
 from layerfair._support import files
 from layerfair.errors import UnavailableError
 from layerfair.supervisor.activation import create_metadata
+from layerfair.supervisor.database_checkpoint import load_checkpoint
 from layerfair.supervisor.disk_check import BARRIER_TIMEOUT_SECONDS
 from layerfair.supervisor.disk_proof import PositionCopies
 from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.peers import Peers
-from layerfair.supervisor.raft_log import read_log_end
+from layerfair.supervisor.raft_log import list_segments, read_log_end
 from layerfair.tls.certificates import create_authority
 
 DELAY_ETCD = """
@@ -739,3 +741,22 @@ async def test_rebooted_disk_waits_for_an_unverified_voter_with_a_blocked_port(
     await start_without_etcd(c)
     start_with_patch(a, BLOCK_CLIENT_PORTS)
     await assert_waits_without_etcd(a, "must form a majority first")
+
+
+async def test_rebuild_does_not_prove_a_disk_whose_log_end_was_damaged(start_metadata_cluster):
+    async def fetch_running_report():
+        report = await fetch_report(b)
+        return report and report.is_etcd_running and report
+
+    a, b, c = (await start_metadata_cluster(3)).servers
+    await retry_until(lambda: asyncio.to_thread(load_checkpoint, b.config))
+    a.kill(), b.kill(), c.wipe()
+    clear_root_page(b)
+    log_end = await read_log_end(directory := get_etcd_directory(b.config), Path.read_bytes)
+    with list_segments(directory)[-1].open("r+b") as file:
+        os.pwrite(file.fileno(), b"\xff" * 64, log_end.offset)
+    c.start()
+    await start_without_etcd(a)  # No quorum proves the disk.
+    b.start()
+    await wait_for_log(b, "votes with an empty one")
+    assert (await retry_until(fetch_running_report)).is_disk_proven is False

@@ -23,6 +23,7 @@ from layerfair.supervisor.content_digest import save_digest
 from layerfair.supervisor.database_checkpoint import Checkpoint, load_checkpoint, read_retained_rows
 from layerfair.supervisor.etcd_cluster import commit_barrier
 from layerfair.supervisor.etcd_process import get_etcd_directory, list_snapshot_paths
+from layerfair.supervisor.file_scrub import get_discard_marker_path
 from layerfair.supervisor.log_history import LogHistory, get_snapshot_id, read_log_history
 from layerfair.supervisor.peers import PeerReport, Peers
 from layerfair.supervisor.provenance import Provenance
@@ -104,7 +105,9 @@ async def _plan_rebuild(
     if (checkpoint := await asyncio.to_thread(load_checkpoint, config)) is None:
         return None
     buckets = checkpoint.decode_buckets()
-    if (rows := await asyncio.to_thread(read_retained_rows, config, checkpoint)) is not None:
+    rows = await asyncio.to_thread(read_retained_rows, config, checkpoint)
+    # Only a rejoin removes the operator's marker, so a rebuilt file would count as damaged too.
+    if rows is not None and not get_discard_marker_path(config).exists():
         buckets[b"key"] = rows
     elif allows_placeholder:
         buckets |= {b"key": {}, PLACEHOLDER_BUCKET: {}}

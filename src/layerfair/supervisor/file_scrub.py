@@ -56,7 +56,7 @@ def _matches_page_cache(path: Path) -> bool:
         return is_equal or not os.path.samestat(status, path.stat())
 
 
-def _get_discard_marker_path(config: ServerConfig) -> Path:
+def get_discard_marker_path(config: ServerConfig) -> Path:
     return config.metadata_directory / "discard-database.marker"
 
 
@@ -66,12 +66,12 @@ def mark_database_damaged(config: ServerConfig) -> Path:
         raise ConfigurationError("a single server has the only database; restore a backup instead")
     if not get_database_path(config).exists():
         raise ConfigurationError(f"{config.metadata_directory} holds no etcd database to discard")
-    replace_file(path := _get_discard_marker_path(config), b"")
+    replace_file(path := get_discard_marker_path(config), b"")
     return path
 
 
 def find_database_damage(config: ServerConfig) -> str | None:
-    if _get_discard_marker_path(config).exists():
+    if get_discard_marker_path(config).exists():
         return "an operator has marked the etcd database as damaged"
     return find_structural_damage(get_database_path(config))
 
@@ -97,7 +97,7 @@ class DatabaseCheck:
 
     async def is_check_due(self) -> bool:
         """Return whether the file is unchecked or malformed, or was truncated or marked since."""
-        if self.is_malformed() is not False or _get_discard_marker_path(self._config).exists():
+        if self.is_malformed() is not False or get_discard_marker_path(self._config).exists():
             return True
         return await asyncio.to_thread(is_database_truncated, self._path)
 

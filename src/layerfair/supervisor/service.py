@@ -75,6 +75,7 @@ from layerfair.supervisor.session_tokens import create_session
 from layerfair.supervisor.standalone import wait_for_database, watch_database
 from layerfair.supervisor.start_decision import should_withdraw
 from layerfair.supervisor.stores import open_confirmed_store, open_local_etcd
+from layerfair.supervisor.unproven_peers import save_withdrawal
 from layerfair.supervisor.value_digests import store_value_digests
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 from layerfair.tls.certificates import warn_before_expiry
@@ -307,12 +308,14 @@ class _Supervisor:
             await self._rebuild_database(log_end, has_crashed)
 
     async def _rebuild_database(self, log_end: LogEnd, has_crashed: bool) -> None:
-        """A rewritten log shows no damage to its end, so the disk's check must see that first."""
+        """A rewritten log shows no damage to its end, so a withdrawal keeps the disk unproven."""
         is_log_suspect = self._disk.copies.is_log_truncated() or await asyncio.to_thread(
             log_end.is_damaged
         )
         if self._disk.get_fault() or (is_log_suspect and not self._disk.database_damage):
             return
+        if is_log_suspect and (record := self._disk.record):
+            await asyncio.to_thread(save_withdrawal, self._config, record)
         if has_crashed:
             await request_database_checks(self._peers)
         if await rebuild_database(self._config, self._peers, allows_placeholder=has_crashed):
