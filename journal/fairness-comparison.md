@@ -1,5 +1,84 @@
 # Paired comparisons of releases
 
+## Release 0.6.0 against 0.5.0
+
+Commit 1db2173a and release 0.5.0 (e91ea723) ran `benchmarks/fairness_commits.py` on the unused seeds 61000-61004, on 32 cores for 37 minutes. FedAvg, pooled data and the plain mean ran on another machine.
+Changes are paired, in points, ± the standard error. No group of tasks falls beyond noise, but [single tasks do](#falls-and-their-causes).
+
+| Mean over | Pairs | Release: worst 10% | Release: mean | Other |
+| --- | --- | --- | --- | --- |
+| Main tasks | 160 | -0.1 ± 0.4 | -0.1 ± 0.1 | Latest version's worst 10%: +0.1 ± 0.2 |
+| Absences | 105 | -0.4 ± 0.2 at their lowest | 0.0 ± 0.0 for the present | The absent group loses 0.2 ± 0.2 more |
+| Late members | 30 | -0.1 ± 0.2 | | The late member: +0.3 ± 0.4 |
+| Shifts | 30 | +0.5 ± 0.5 | +0.1 ± 0.7 | Latest: +0.2 ± 0.7 |
+| Release tasks, with liars | 85 | -0.2 ± 0.3 | -0.1 ± 0.1 | Largest fall: 0.0 ± 0.2 |
+| False references | 40 | | 0.0 ± 0.1 for the present | The absent group loses 0.0 ± 0.2 more |
+| Dishonest updates | 235 | +0.1 ± 0.1 | | Latest: 0.0 ± 0.0 |
+
+**Not run,** for lack of CPU time: `wabash-2000`, `large`, and dishonest updates in `wabash-short`, `wabash-adamw`, `digits-40-join-300`, `demo-join-300` and most of `bookings` (215 of 450 pairs).
+The main tasks ran only in the fairness benchmark, not again with the release benchmark's extra rounds. Commit 9db13951 later changed which falls on a lost candidate are kept.
+
+### Falls and their causes
+
+Outside the 95% interval of a paired t-test are the release's worst 10% in `drift-shift` (-1.5 ± 0.5), the means in `diamonds` (-0.3 ± 0.1) and `diamonds-rates` (-0.4 ± 0.1), the latest version in `demo` (-0.4 ± 0.1),
+and the absent group with `near-majority` references (-0.8 ± 0.3). Five changes are above it. That is within chance for about 280 figures, and none was traced. Further seeds show these:
+
+- **`bookings` loses 2.5 ± 1.2 over 20 seeds:** +2.5 ± 2.3 on the five above, -3.6 ± 1.4 on 62000-62004 with commit a56ad4de, and -4.5 ± 1.6 on 62005-62014. A column identifies each member, so the
+  [stricter similarity](bugs/distinct-members-count-as-similar.md) gives every overdue member a stand-in, and earlier references hold it to an earlier release. The cost is accepted, since the old similarity cost absent groups 35 points.
+
+  | On seeds 62005-62014 | Change against 0.5.0 |
+  | --- | --- |
+  | 0.6.0 | -4.5 ± 1.6 |
+  | With the old similarity | -0.2 ± 0.9 |
+  | With references only after a release | -2.2 ± 0.6 |
+  | With both | -1.8 ± 1.0 |
+  | No stand-in before the second release | -2.0 ± 0.8 |
+  | No stand-in once the median loss has halved since its release | -2.2 ± 1.4 |
+
+  The last two are within noise of 0.6.0's own figure over 20 seeds, and would leave members that depart early unprotected. Neither was kept.
+- **`ratings` loses 1.5 ± 0.6,** and 1.2 ± 0.5 on four more seeds. It was not traced; 0.5.0's stand-ins already cost it 0.9.
+- **In `drift-1150-adamw`, the absent group loses 6.8 ± 3.5 more,** from two seeds that lose 14 and 16 more. It was not traced.
+- **A wrong guess:** that `clinics` falls. It was -2.6 ± 1.0 on four seeds, +1.7 ± 2.0 on ten others, and -0.9 ± 1.9 on the five above.
+
+### The worst 10% on the release
+
+| Task | 0.6.0 | Against 0.5.0 | FedAvg | Pooled |
+| --- | --- | --- | --- | --- |
+| `wages` | 65.1 | -0.3 ± 0.5 | 64.1 | 69.8 |
+| `flights` | 49.2 | -3.3 ± 4.4 | 0.0 | 81.2 |
+| `bookings` | 78.2 | +2.5 ± 2.3 | 0.0 | 76.3 |
+| `votes` | 63.1 | -0.1 ± 0.2 | 60.4 | 61.7 |
+| `ratings` | 39.8 | -1.5 ± 0.6 | 32.7 | 45.7 |
+| `strikes` | 73.9 | -0.2 ± 0.2 | 76.0 | 78.4 |
+| `stops` | 52.7 | -0.2 ± 0.3 | 28.1 | 55.1 |
+| `diamonds` | 77.0 | -0.3 ± 0.3 | 26.7 | 77.9 |
+| `rodents` | 66.8 | -0.7 ± 0.5 | 56.1 | 73.3 |
+| `clinics` | 41.1 | -0.9 ± 1.9 | 23.8 | 40.1 |
+| `lectures` | 53.3 | -1.1 ± 1.7 | 24.4 | 60.5 |
+| `demo` | 75.5 | -0.1 ± 0.2 | 59.6 | 82.0 |
+| `wabash` | 84.3 | -0.3 ± 0.4 | 59.6 | 90.0 |
+| `wabash-adamw` | 76.7 | 0.0 ± 0.5 | 59.5 | 88.9 |
+| `deep` | 74.2 | +0.9 ± 0.9 | 58.5 | 86.0 |
+| `fraud` | 82.5 | +0.7 ± 1.4 | 56.2 | 92.1 |
+| `drift` | 77.6 | -2.0 ± 1.5 | 61.2 | 87.7 |
+| `drift-gradual` | 78.9 | +1.1 ± 1.4 | 61.2 | 87.4 |
+| `drift-repeated` | 66.5 | -0.2 ± 1.3 | 59.2 | 86.3 |
+| `five-weeks` | 82.2 | +0.1 ± 0.9 | 62.9 | 87.4 |
+| `long-absence` | 83.6 | +0.4 ± 0.3 | 60.1 | 86.7 |
+| `wrong-labels` | 76.1 | +2.7 ± 2.5 | 57.8 | 85.0 |
+| `digits` | 93.5 | 0.0 ± 0.0 | 91.3 | 93.3 |
+| `small` | 83.0 | +0.4 ± 0.6 | 61.1 | 88.4 |
+| `multiclass` | 64.0 | +0.5 ± 0.9 | 39.2 | 78.2 |
+| `regional` | 75.3 | 0.0 ± 0.3 | 50.1 | 80.4 |
+| `bookings-rates` | 70.8 | -0.8 ± 0.9 | 0.0 | 76.3 |
+| `diamonds-rates` | 76.3 | -0.3 ± 0.6 | 25.5 | 77.9 |
+| `flights-optimizers` | 48.8 | -2.8 ± 4.1 | 0.1 | 81.2 |
+| `bookings-kinds` | 71.1 | +1.5 ± 3.2 | 0.0 | 76.3 |
+| `wabash-kinds` | 71.6 | +0.6 ± 0.9 | 59.5 | 88.9 |
+| `bookings-transformer` | 74.5 | +0.6 ± 3.0 | 0.0 | 78.4 |
+
+The PyTorch tasks differ between machines: the pooled `wages` reached 71.1 on the one that ran both releases.
+
 ## Release 0.5.0 against 0.4.0
 
 The policy of commit 50ab2be3 and release 0.4.0 (cd14299) each ran the tasks of `benchmarks/fairness.py` and `benchmarks/absence.py` on the unused seeds
