@@ -210,3 +210,10 @@ def test_stored_vocabulary_matches_the_spellings_that_earlier_releases_read():
     preprocessing = Preprocessing(standardizations={}, vocabularies={"code": vocabulary})
     table = pd.DataFrame({"code": ["2024-01-05", "5411.0", "5411,0", "0742"]})
     assert np.array_equal(preprocessing.transform(table), np.eye(4))
+
+
+@pytest.mark.parametrize("unit", ["s", "D", "ns"])
+def test_duration_in_an_object_column_is_refused(unit):
+    frame = pd.DataFrame({"amount": pd.Series([1.5, np.timedelta64(3, unit)], dtype=object)})
+    with pytest.raises(ConfigurationError, match="row 1 has '3 "):
+        read_table(frame, ["amount"])

@@ -85,7 +85,9 @@ def read_frame_columns(frame: pd.DataFrame, request: ColumnRequest) -> Columns:
             ""
             if is_missing
             else create_number_cell("", float(cell))
-            if has_numbers and isinstance(cell, Real | Decimal)
+            if has_numbers
+            and isinstance(cell, Real | Decimal)
+            and not isinstance(cell, np.timedelta64)
             else str(cell)
             for cell, is_missing in zip(series, series.isna(), strict=True)
         ]
