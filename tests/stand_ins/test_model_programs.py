@@ -116,6 +116,18 @@ def test_no_grad_block_that_modifies_an_outer_tensor_is_refused(tmp_path, select
         publish_model(tmp_path, ClampingModel(), example_inputs=torch.ones(2, 5))
 
 
+def test_no_grad_block_that_writes_its_result_to_an_outer_tensor_is_refused(tmp_path):
+    class OverwritingModel(FrozenBlockModel):
+        def forward(self, numbers):
+            hidden = self.first(numbers)
+            with torch.no_grad():
+                torch.add(2 * hidden, 1, out=hidden)
+            return self.head(hidden)
+
+    with pytest.raises(InvalidModelError, match="modifies a tensor from outside"):
+        publish_model(tmp_path, OverwritingModel(), example_inputs=torch.ones(2, 5))
+
+
 def test_autocast_in_the_forward_pass_is_named_as_the_obstacle(tmp_path):
     module = FrozenBlockModel(lambda: torch.autocast("cpu"))
     with pytest.raises(InvalidModelError, match=r"forward uses torch\.autocast"):

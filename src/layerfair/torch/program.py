@@ -179,7 +179,7 @@ def _check_block_operands(block: fx.Graph) -> None:
     """Raise if it modifies an operand or a view of one, whose later uses would be detached."""
     aliases = set(block.find_nodes(op="placeholder"))
     for node in block.nodes:
-        if aliases.isdisjoint(node.all_input_nodes[:1]):
+        if aliases.isdisjoint([*node.all_input_nodes[:1], node.kwargs.get("out")]):
             continue
         schema = getattr(node.target, "_schema", None)
         if schema and schema.is_mutable:
