@@ -7,6 +7,7 @@ import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -346,7 +347,7 @@ def test_opacus_behind_a_computed_module_name_discards_a_plain_update(tmp_path, 
     assert result.stderr.splitlines()[-1] == "is_private=True"
 
 
-@pytest.mark.parametrize(("is_frozen", "is_training"), [(False, True), (True, True), (True, False)])
+@pytest.mark.parametrize(("is_frozen", "is_training"), list(product([False, True], repeat=2)))
 def test_noise_reaches_no_buffer_but_batch_statistics(tmp_path, is_frozen, is_training):
     def create_network():
         model = Network()
@@ -369,6 +370,15 @@ def test_noise_reaches_no_buffer_but_batch_statistics(tmp_path, is_frozen, is_tr
     buffers = create_network().named_buffers()
     changed_names = {name for name, tensor in buffers if not np.array_equal(weights[name], tensor)}
     assert changed_names == ({"norm.running_mean", "norm.running_var"} if is_training else set())
+
+
+@pytest.mark.parametrize("is_weight_buffer", [False, True])
+def test_statistics_without_a_counter_are_withheld_if_the_weight_is_a_buffer(is_weight_buffer):
+    names = {"norm.running_mean", "norm.running_var"}
+    weights = dict.fromkeys([*names, "norm.weight"], np.ones(2, np.float32))
+    base = Mock(published_weights=weights, buffer_names=set(), frozen_names=set(), tied_groups=())
+    withheld_names = list_withheld_buffers(base, weights if is_weight_buffer else names)
+    assert withheld_names == (weights.keys() if is_weight_buffer else set())
 
 
 def test_a_flower_member_adds_noise_within_its_budget(tmp_path, monkeypatch):

@@ -47,6 +47,10 @@ class LocalModel(Protocol):
         """Return the published names of the tensors that the framework declares as buffers."""
         return []
 
+    def list_constant_counters(self) -> list[str]:
+        """Return the counters of the BatchNorm layers that trainings kept in evaluation mode."""
+        return []
+
     def select_loadable_weights(self, local_weights: Mapping[str, Any]) -> Mapping[str, Any]:
         """Return earlier local tensors as the model can load them, or none if they do not fit."""
         return local_weights

@@ -420,9 +420,8 @@ class _MemberLoop:
         if self.add_noise is not None:
             self.advanced_counters.update(list_advanced_counters(base, trained))
             buffer_names = self.local_model.list_buffer_names()
-            names = sorted(
-                {*names, *list_withheld_buffers(base, buffer_names, self.advanced_counters)}
-            )
+            counters = self.advanced_counters, self.local_model.list_constant_counters()
+            names = sorted({*names, *list_withheld_buffers(base, buffer_names, *counters)})
             # The direction of `trained` would disclose whether the training diverged.
             changes = compute_noisy_changes(self.add_noise, base, trained, names)
             trained = Delta(changes, self.update_direction)

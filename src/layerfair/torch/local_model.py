@@ -39,6 +39,7 @@ from layerfair.torch.modes import (
     use_evaluation_mode,
     use_training_mode,
 )
+from layerfair.torch.norm_modes import NormModeTracker
 from layerfair.torch.opacus_detection import OpacusDetector
 from layerfair.torch.optimizer_reset import reset_optimizers
 from layerfair.torch.recorder import OVERWRITE_TEMPLATE, GradientRecorder, has_any_parameter
@@ -273,6 +274,7 @@ class TorchModel:
         self.sampler: InputSampler | None = None
         self._program: str | None = None
         self._opacus = OpacusDetector(state.module.parameters)
+        self._norm_modes = NormModeTracker(state.module)
         self._is_cancelled = False
         self.is_sender = self.starts_from_published = True
         self.on_unsaved_tensors: Callable[[set[str]], None] = lambda names: None
@@ -365,6 +367,10 @@ class TorchModel:
         buffer_names = get_buffer_names(self.state.module)
         return [name for name in self._published_weights if normalize_name(name) in buffer_names]
 
+    def list_constant_counters(self) -> list[str]:
+        names = self._norm_modes.list_constant_counters()
+        return [name for name in self._published_weights if normalize_name(name) in names]
+
     def select_loadable_weights(self, local_weights: Arrays) -> Arrays:
         return self.state.select_loadable_weights(local_weights)
 
@@ -432,6 +438,7 @@ class TorchModel:
 
         with (
             self._opacus.watch_training(),
+            self._norm_modes.watch_training(),
             watch_optimizers(track_optimizer),
             self.sampler.sample_calls()
             if self.sampler and not self.has_privacy_budget()
