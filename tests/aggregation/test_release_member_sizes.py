@@ -250,3 +250,33 @@ def test_noise_of_small_members_does_not_count_as_a_common_fall(metric):
 def test_common_fall_of_the_recall_of_small_members_is_refused():
     win_count = count_wins_against_well_served_group("recall_at_0.01", 0.65, 0.85)
     check_promise(win_count <= 1, win_count)
+
+
+@pytest.mark.parametrize("convert_recall", [float, np.float32])
+@pytest.mark.parametrize(("fraud_count", "expected_outcome"), [(3, "won"), (30, "lost")])
+def test_fall_of_a_recall_by_two_thirds_is_clear_only_with_many_fraud_rows(
+    convert_recall, fraud_count, expected_outcome
+):
+    """No member sends a confusion matrix. Four fall, and the others find more fraud rows."""
+
+    def summarize_recall(recall):
+        metrics = {"recall_at_0.01": float(convert_recall(recall))}
+        return summarize_evaluation(Evaluation(0.1, 0.99, 3000, metrics=metrics))
+
+    recalls = [(1 / 3, 1)] * 4 + [(1 / 3 + (fraud_count // 5 + 1) / fraud_count, 1 / 3)] * 56
+    evaluations = {
+        f"m{index}": PairedEvaluation(*map(summarize_recall, pair))
+        for index, pair in enumerate(recalls)
+    }
+    decision, _ = decide_candidate(
+        ReleaseState(),
+        evaluations,
+        list(evaluations),
+        age=9,
+        interval=10,
+        has_release=True,
+        active_count=60,
+        primary_metric="recall_at_0.01",
+    )
+    assert decision.outcome == expected_outcome
+    assert ("too many members" in decision.reason) == (expected_outcome == "lost")

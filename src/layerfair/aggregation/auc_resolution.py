@@ -1,11 +1,13 @@
-"""Recognize a member with one or two rows of a class from the values of its AUC.
+"""Recognize a member with few rows of a class from the values of its AUC or its recall.
 
 With p such rows among n, the AUC is a multiple of 1 / (2 p (n - p)), since a tie counts half.
 Measurements: journal/bugs/auc-noise-without-matrix.md.
 """
 
 import math
-from collections.abc import Collection
+import statistics
+from collections.abc import Collection, Sequence
+from fractions import Fraction
 
 import numpy as np
 
@@ -40,6 +42,33 @@ def infer_balanced_sample_count(sample_count: int, aucs: Collection[float]) -> i
         if coincidence <= _MAX_COINCIDENCE or (is_exact and rare_count >= min_share * sample_count):
             return count_balanced_samples([[other_count, 0], [0, rare_count]])
     return None
+
+
+def infer_positive_counts(
+    sample_counts: Sequence[int], recalls: Sequence[Collection[float]]
+) -> list[int]:
+    """Return each member's presumed number of positive rows, from its recalls on the same rows.
+
+    That number is a multiple of their denominators, which can be small by chance. So the median
+    member's share replaces `PRESUMED_RARE_SHARE` if it is lower, unless all may be rounded.
+    """
+    limits = [math.ceil(PRESUMED_RARE_SHARE * count) for count in sample_counts]
+    if all(round(value, _MAX_DECIMAL_COUNT) == value for values in recalls for value in values):
+        return limits
+    min_counts = list(map(_find_common_denominator, recalls, limits))
+    share = statistics.median(a / max(1, b) for a, b in zip(min_counts, sample_counts, strict=True))
+    return [
+        min(limit, max(min_count, math.ceil(share * sample_count)))
+        for limit, min_count, sample_count in zip(limits, min_counts, sample_counts, strict=True)
+    ]
+
+
+def _find_common_denominator(values: Collection[float], limit: int) -> int:
+    """Return `limit` if a value is no fraction with a denominator up to it, as after a tie."""
+    fractions = {value: Fraction(value).limit_denominator(max(1, limit)) for value in values}
+    if any(abs(value - fraction) > _FLOAT32_ERROR for value, fraction in fractions.items()):
+        return limit
+    return math.lcm(*(fraction.denominator for fraction in fractions.values()))
 
 
 def _estimate_rounding_error(value: float) -> float:

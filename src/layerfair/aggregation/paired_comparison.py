@@ -10,7 +10,11 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from layerfair.aggregation.auc_resolution import PRESUMED_RARE_SHARE, infer_balanced_sample_count
+from layerfair.aggregation.auc_resolution import (
+    PRESUMED_RARE_SHARE,
+    infer_balanced_sample_count,
+    infer_positive_counts,
+)
 from layerfair.aggregation.fairness_score import count_effective_rows
 from layerfair.aggregation.ranks import get_ranked_value
 from layerfair.aggregation.records import EvaluationSummary, FloatArray
@@ -19,6 +23,7 @@ from layerfair.protocol.primary_metric import (
     count_required_members,
     is_ranking_metric,
     list_preferred_metrics,
+    parse_alert_rate,
 )
 
 # The name of a primary metric, or "loss".
@@ -187,6 +192,11 @@ def collect_score_pairs(evaluations: Mapping[str, PairedEvaluation], metric: Met
             min_row_count = min(row_count, _presume_row_count(metric, *counts))
             rows[member_id] = candidate, release, row_count, min_row_count
     columns = np.array(list(rows.values()), np.float64).reshape(-1, 4).T
+    if parse_alert_rate(metric):
+        summaries = [evaluations[member_id].candidate for member_id in rows]
+        indexes = [i for i, item in enumerate(summaries) if item.balanced_sample_count is None]
+        sample_counts = [summaries[index].sample_count for index in indexes]
+        columns[3, indexes] = infer_positive_counts(sample_counts, columns[:2, indexes].T.tolist())
     return ScorePairs(metric, list(rows), *columns)
 
 
