@@ -4,8 +4,8 @@
 - **Symptom:** After 20 rounds with noise of 0.01, a frozen backbone's variances of 0.01 were 0.007 to 0.042, and the AUC fell from 100 to 91-99.
 - **Cause:** [Statistics got noise by their names](noise-corrupts-constant-buffers.md), and no training pulls those of a layer in evaluation mode back.
 - **Fix:** A member abstains from the statistics of a layer with a frozen weight until one of its trainings has advanced that layer's `num_batches_tracked`.
-- **Second fix:** A review found the same with a trainable weight, without one, and with a weight that is a buffer. The PyTorch loop now reads the layers' modes at each call of the whole module, which no row affects.
-- **Limit:** The Flower loop and compiled modules report no modes, so they need frozen parameters or `frozen`.
+- **Second fix:** A review found the same with a trainable weight, without one, and with a weight that is a buffer. The PyTorch and Flower loops now read the layers' modes at each call of the whole module, which no row affects.
+- **Open:** A training whose calls the loop does not see, as of `model.forward` or a copy, shows no modes. It needs frozen parameters or `frozen`.
 - **Rejected:** The layer's mode after the body, which often ends with `eval()` or `train()`. The frozen weight alone, since a frozen backbone in training mode needs new statistics.
   The counter alone, since it can show whether any row took a branch of the model.
-- **Test:** `test_noise_reaches_no_buffer_but_batch_statistics`, `test_statistics_without_a_counter_are_withheld_if_the_weight_is_a_buffer`.
+- **Test:** `test_noise_reaches_no_buffer_but_batch_statistics`, `test_statistics_without_a_counter_are_withheld_if_the_weight_is_a_buffer`, `test_noise_reaches_no_statistic_of_a_trainable_layer_in_evaluation_mode`, whose second case is an expected failure.

@@ -14,6 +14,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 from support.gradients import capture_uploads, compute_loss, create_model
+from support.known_issues import check_promise, mark_known_issue
 from support.torch_models import (
     FEATURES,
     LABELS,
@@ -370,6 +371,26 @@ def test_noise_reaches_no_buffer_but_batch_statistics(tmp_path, is_frozen, is_tr
     buffers = create_network().named_buffers()
     changed_names = {name for name, tensor in buffers if not np.array_equal(weights[name], tensor)}
     assert changed_names == ({"norm.running_mean", "norm.running_var"} if is_training else set())
+
+
+@pytest.mark.parametrize(
+    "method_name",
+    ["__call__", pytest.param("forward", marks=mark_known_issue("the loop sees no call"))],
+)
+def test_noise_reaches_no_statistic_of_a_trainable_layer_in_evaluation_mode(tmp_path, method_name):
+    def call_model(model):
+        getattr(model, method_name)(torch.ones(4, 8)).sum().backward()
+
+    def add_noise(update):
+        names.update(update)
+        return update
+
+    names, client = set(), ModuleClient(Network().eval(), call_model)
+    with create_cluster(tmp_path, Network()) as cluster:
+        run_member = pytest.importorskip("layerfair.flower").run_member
+        run_member(cluster.member_kits["a"], client, add_noise=add_noise, once=True)
+    assert "norm.weight" in names
+    check_promise("norm.running_var" not in names, names)
 
 
 @pytest.mark.parametrize("is_weight_buffer", [False, True])

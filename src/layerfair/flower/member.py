@@ -37,6 +37,7 @@ from layerfair.tensors.reference_file import Inputs, name_rows
 
 if TYPE_CHECKING:
     from layerfair.torch.input_sampler import InputSampler
+    from layerfair.torch.norm_modes import NormModeTracker
 
 ConfigFunction = Callable[[int], dict[str, Any]]
 
@@ -110,12 +111,21 @@ def _list_buffer_names(client: object) -> set[str]:
     return {name for item in modules for name, _ in item.named_buffers(remove_duplicate=False)}
 
 
+def _list_models(client: object) -> list[Any]:
+    """Return the client's modules that have parameters, unlike a loss."""
+    return [item for item in _find_modules(client).values() if any(True for _ in item.parameters())]
+
+
+def _create_mode_tracker(client: object) -> "NormModeTracker | None":
+    if len(modules := _list_models(client)) != 1:
+        return None
+    from layerfair.torch.norm_modes import NormModeTracker
+
+    return NormModeTracker(modules[0])
+
+
 def _create_sampler(client: object) -> "InputSampler | None":
-    """Return None unless exactly one module of the client has parameters, unlike a loss."""
-    modules = [
-        item for item in _find_modules(client).values() if any(True for _ in item.parameters())
-    ]
-    if len(modules) != 1:
+    if len(modules := _list_models(client)) != 1:
         return None
     from layerfair.torch.input_sampler import InputSampler
 
@@ -166,6 +176,9 @@ class _FlowerModel(LocalModel):
     rows: Inputs | None = None
     sampler: "InputSampler | None" = None
 
+    def __post_init__(self) -> None:
+        self._norm_modes = _create_mode_tracker(self.client)
+
     def load_weights(self, model: Model) -> Model:
         published = model.published_weights
         tensor_names = self.sort_names(published)
@@ -192,7 +205,11 @@ class _FlowerModel(LocalModel):
             return trained
 
         sampler = None if self.has_privacy_budget() else self.sampler
-        with self.tracker.track_steps(), sampler.sample_calls() if sampler else nullcontext():
+        with (
+            self.tracker.track_steps(),
+            sampler.sample_calls() if sampler else nullcontext(),
+            self._norm_modes.watch_training() if self._norm_modes else nullcontext(),
+        ):
             if should_record:  # The servers quantize only trainable tensors, but no small ones.
                 names = _list_possible_parameters(self.client, self.published)
                 self.result = record_fit(
@@ -203,6 +220,9 @@ class _FlowerModel(LocalModel):
 
     def list_buffer_names(self) -> list[str]:
         return sorted(_list_buffer_names(self.client) & self.published.keys())
+
+    def list_constant_counters(self) -> list[str]:
+        return sorted(self._norm_modes.list_constant_counters()) if self._norm_modes else []
 
     def take_training_rows(self) -> Inputs:
         if self.sampler:
