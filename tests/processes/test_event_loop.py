@@ -1,6 +1,7 @@
 """DNS lookups that time out or fail, in a server's event loop."""
 
 import asyncio
+import errno
 import socket
 import threading
 from collections import Counter
@@ -12,6 +13,7 @@ import pytest
 import uvloop
 from aiohttp import web
 
+from layerfair.processes import event_loop
 from layerfair.processes.event_loop import ServerEventLoop
 
 
@@ -90,3 +92,23 @@ def test_first_lookup_during_an_outage_uses_the_address_of_another_process(name_
     run_in_server_loop(resolve_address("server.test"), tmp_path)
     name_server.silent_names.add("server.test")
     assert run_in_server_loop(resolve_address("server.test"), tmp_path) == ("127.0.0.2", 80)
+
+
+def test_unwritable_shared_address_does_not_override_a_newer_lookup(
+    name_server, tmp_path, monkeypatch
+):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "no space")
+
+    async def follow_name():
+        name_server.addresses["server.test"] = ["127.0.0.2"]
+        await resolve_address("server.test")
+        while not any(tmp_path.glob("address-*")):
+            await asyncio.sleep(0.01)
+        monkeypatch.setattr(event_loop, "_replace_content", fail_write)
+        name_server.addresses["server.test"] = ["127.0.0.3"]
+        while await resolve_address("server.test") != ("127.0.0.3", 80):
+            await asyncio.sleep(0.01)
+
+    monkeypatch.setattr(event_loop, "_REFRESH_WAIT_SECONDS", 0)  # Every lookup counts as slow.
+    run_in_server_loop(follow_name(), tmp_path)

@@ -58,16 +58,18 @@ class _CachedLookup:
         try:
             self._addresses = self.query()
             if self.path and self._addresses != self._read_shared():
-                with suppress(OSError):
+                try:
                     _replace_content(self.path, json.dumps(self._addresses))
+                except OSError:
+                    self.path = None  # The outdated file would override `_addresses`.
             result.set_result(self._addresses)
         except Exception as error:
             result.set_exception(error)
 
     def _read_shared(self) -> list[AddressInfo] | None:
         with suppress(OSError, ValueError):
-            if self.path:
-                return [(*info[:4], tuple(info[4])) for info in json.loads(self.path.read_bytes())]
+            if path := self.path:  # The lookup's thread can clear it.
+                return [(*info[:4], tuple(info[4])) for info in json.loads(path.read_bytes())]
         return None
 
 
