@@ -339,7 +339,7 @@ at least half of the time.
 Besides the checks, a campaign requires:
 
 - **No stall over 15 s.** A stall is a time in which no update is acknowledged, or no member receives a
-  new version that applies an update, or [that a single restore costs](bugs/restore-counts-as-stall.md). Only the time without a majority is exempt, which ends when the
+  new version that applies an update. Only the time without a majority is exempt, which ends when the
   restarted servers answer `/healthz`.
 - Most minority faults last until three more versions exist. After every fault, all servers are
   `healthy` within 120 s.

@@ -414,36 +414,6 @@ def test_stall_counts_only_versions_that_apply_updates(
     assert gap.stall_seconds == expected_seconds
 
 
-@pytest.mark.parametrize(
-    ("kinds", "times", "expected_seconds"),
-    [
-        ("UREU", (0, 6, 12, 18), 6),
-        ("URUR", (0, 6, 12, 18), 6),
-        ("UEEU", (0, 6, 12, 18), 18),
-        ("UREEEU", (0, 6, 12, 18, 24, 30), 18),
-        ("URRRU", (0, 6, 12, 18, 24), 18),
-        ("UREREU", (0, 6, 12, 18, 24, 30), 18),
-        ("UEREU", (0, 6, 12, 18, 24), 24),
-        ("UREU", (0, 16, 17, 18), 16),
-        ("UREU", (0, 1, 17, 18), 16),
-        ("UREU", (0, 1, 2, 18), 16),
-    ],
-)
-def test_only_a_single_restore_and_its_successor_count_as_progress(
-    recorded_history, kinds, times, expected_seconds
-):
-    """U is a version that applies an update, R is a restore, and E is another empty version."""
-    events = [Event("update", "m", "x", t, t, {"update_id": str(t)}, 200) for t in range(30)]
-    for version, (kind, time) in enumerate(zip(kinds, times, strict=True)):
-        report = {"round_number": version, "revision": 1, "updates": ["a"] if kind == "U" else []}
-        report["restore_reason"] = "a restore" if kind == "R" else None
-        events.append(Event("model", "m", "x", time, time, {}, 200, "", {"version": version}))
-        events.append(Event("report", "m", "x", time, time, {}, 200, "", report))
-    fault = Fault("kill", start=0, end=times[-1])
-    _, [gap] = measure_gaps(replace(recorded_history, events=events, faults=[fault]))
-    assert gap.stall_seconds == expected_seconds
-
-
 def test_changed_setting_is_named_instead_of_violations(recorded_history):
     (editor := Editor(recorded_history)).edit_reports(lambda r: r["removed_member_ids"].append("x"))
     settings = recorded_history.header["settings"] | {"report_visibility": "named"}

@@ -15,7 +15,7 @@ class FaultGap:
 
     `survivor_seconds` is the worst gap of any single server that the fault did not hit.
     `stall_seconds` is the longest time outside the fault's outage in which no update was
-    acknowledged, or in which no member received a new version that counts as progress.
+    acknowledged, or in which no member received a new version that applies an update.
     """
 
     fault: Fault
@@ -47,25 +47,11 @@ def measure_gaps(history: History) -> tuple[float, list[FaultGap]]:
     return max((b - a for a, b in itertools.pairwise(all_times)), default=0.0), gaps
 
 
-def _is_progress(history: History, version: int) -> bool:
-    """Return whether the version applies an update, or is one of the two that a restore costs.
-
-    The round after a restore may hold only updates of discarded versions. Neither counts unless
-    the version before the restore applied an update.
-    """
-    reports = [history.final_reports.get(version - age, {}) for age in range(3)]
-    is_restore = [bool(report.get("restore_reason")) for report in reports]
-    has_updates = [report.get("updates") != [] for report in reports]
-    if has_updates[0]:
-        return True
-    return has_updates[1] if is_restore[0] else is_restore[1] and has_updates[2]
-
-
 def _list_version_times(history: History) -> list[float]:
-    """Return, in order, when a member first received each version that counts as progress."""
+    """Return, in order, when a member first received each version that applies an update."""
     times: dict[int, float] = {}
     for event in history.select_events("model", 200):
-        if _is_progress(history, event.response["version"]):
+        if history.final_reports.get(event.response["version"], {}).get("updates") != []:
             times.setdefault(event.response["version"], event.end)
     return list(times.values())
 
