@@ -15,7 +15,7 @@ Changes are paired, in points, ± the standard error. No group of tasks falls be
 | False references | 40 | | 0.0 ± 0.1 for the present | The absent group loses 0.0 ± 0.2 more |
 | Dishonest updates | 235 | +0.1 ± 0.1 | | Latest: 0.0 ± 0.0 |
 
-**Not run,** for lack of CPU time: `wabash-2000`, `large`, and dishonest updates in `wabash-short`, `wabash-adamw`, `digits-40-join-300`, `demo-join-300` and most of `bookings` (215 of 450 pairs).
+**Not run,** for lack of CPU time: `wabash-2000`, `large`, and dishonest updates in `wabash-short`, `wabash-adamw`, `digits-40-join-300`, half of `demo-join-300` and most of `bookings` (195 of 450 pairs).
 The main tasks ran only in the fairness benchmark, not again with the release benchmark's extra rounds. Commit 9db13951 later changed which falls on a lost candidate are kept.
 
 ### Falls and their causes
@@ -37,7 +37,10 @@ and the absent group with `near-majority` references (-0.8 ± 0.3). Five changes
 
   The last two are within noise of 0.6.0's own figure over 20 seeds, and would leave members that depart early unprotected. Neither was kept.
 - **`ratings` loses 1.5 ± 0.6,** and 1.2 ± 0.5 on four more seeds. It was not traced; 0.5.0's stand-ins already cost it 0.9.
-- **In `drift-1150-adamw`, the absent group loses 6.8 ± 3.5 more,** from two seeds that lose 14 and 16 more. It was not traced.
+- **In `drift-1150-adamw`, the absent group loses 6.8 ± 3.5 more,** from two seeds that lose 14 and 16 more. With seeds 61005-61009 added, it is 4.3 ± 2.1.
+  Those two runs are the same with the old similarity or the later references. In the one traced, both releases give all four members a stand-in, and their decisions differ from the twelfth candidate on, before the departure.
+  So this is the [known failure under drift](bugs/long-absence-release-falls.md) on another trajectory. Whether it has become more frequent is not known.
+- **`demo-join-300` with a dishonest member loses 0.7 ± 0.2,** over four attacks (invert, negate and their late forms) that ran afterwards on another machine. It was not traced.
 - **A wrong guess:** that `clinics` falls. It was -2.6 ± 1.0 on four seeds, +1.7 ± 2.0 on ten others, and -0.9 ± 1.9 on the five above.
 
 ### The worst 10% on the release
