@@ -21,3 +21,15 @@ No memory cap was set; these are the peaks of the processes' summed proportional
 | Their round, until its publication | 1.59 GB | 0.80 GB | 0.28 GB |
 
 Every request succeeded at its first attempt.
+
+## Past the limit
+
+1,200 raw HTTP members on one HTTP worker, whose limit was that of a 2.5 GB server: 500 transfers. The load shared three cores with the server. One run each:
+
+| Load | Retry after | Peak | Outcome |
+|---|---|---|---|
+| Downloads of the attachment, beside a stand-in worker | 1 s | 1.56 GB | All finished in 82 s, after 5,466 refusals. |
+| Uploads of 3.2 MB | 2-8 s | 1.96 GB | 637 finished in 45 s, at a rising rate, when the run was stopped. Beside a stand-in worker, they had not all finished after 130 s. |
+| A partial download, and then an upload of 4.3 MB | 1 s | Not recorded | **Almost no upload finished in 165 s, while 20,058 were refused.** |
+
+In the second run the HTTP worker used a whole core. The probable cause of the third is that each refused upload still costs a TLS handshake and the bytes already sent. A longer `Retry-After` is the next thing to try.
