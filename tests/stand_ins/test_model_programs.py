@@ -7,6 +7,7 @@ from dataclasses import asdict, replace
 
 import numpy as np
 import pytest
+from support.known_issues import check_promise, mark_known_issue
 from support.stand_ins import adapter, create_model, nn, torch
 from torch.nn.utils import prune
 
@@ -98,6 +99,15 @@ def test_program_has_the_gradients_of_a_forward_pass_with_no_grad(tmp_path):
     torch.testing.assert_close(*results)
     assert results[0]["first.weight"].any()
     assert not np.any(results[0].get("second.weight", 0))
+
+
+@mark_known_issue("torch.export records no inference_mode block")
+def test_program_gives_no_gradient_to_a_layer_in_inference_mode(tmp_path):
+    model = publish_model(tmp_path, FrozenBlockModel(torch.inference_mode))
+    with open_program_forward(model) as forward:
+        outputs, backward = forward({"0": create_inputs(50)["0"]})
+        gradients = backward(np.ones_like(outputs))
+    check_promise(not np.any(gradients.get("second.weight", 0)), "the layer has a gradient")
 
 
 @pytest.mark.parametrize(
