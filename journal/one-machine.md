@@ -119,3 +119,41 @@ The secondary figures were repeated for 3293254 only. Several are worse than tho
 | Start of a restored server with 1,000 rounds (s) | | 30.6, 26.3, 30.7 |
 
 The phases `probing` and `polling` of `idle.py` did not finish within these runs' timeout.
+
+## 0.5.0 (e91ea723) against 0.6.0 (ca7f0ff0)
+
+Three alternating runs on a VM with 32 cores and etcd 3.5.16, with the commands of [Performance](../docs/performance.md#one-machine). The rounds of 20 members ran alone on 8 cores.
+The rest then ran at once on disjoint cores: Flower and `uploads.py` on 8, the metadata rounds on 6 and 12 (`cpu_count = 2`), `idle.py` on 1 to 3, and `adapters.py` on 4.
+All 54 models of `round.py` below, and Flower's last model of each run, matched their float64 references. The VM waited for its host for 23 s in the first run of 0.5.0,
+19 s in the third of 0.6.0, and 1 s in the others. Semicolons separate runs, and a dash marks a script that reached a run's timeout of 195 s first.
+
+| Measurement | e91ea723 | ca7f0ff0 |
+|---|---|---|
+| 20 members, rounds 1 to 3 (s) | 5.10, 3.62, 3.23; 3.09, 2.48, 2.54; 3.06, 2.63, 2.97 | 3.00, 2.70, 2.52; 3.51, 2.67, 2.64; 3.12, 2.73, 3.05 |
+| Servers' core-s | 24.5, 17.3, 14.2; 12.8, 10.4, 10.9; 12.9, 11.1, 12.5 | 12.7, 11.8, 10.9; 15.4, 11.4, 11.3; 13.2, 11.9, 13.3 |
+| Memory of a server in round 3 (GB) | 0.71; 0.63; 0.65 | 0.68; 0.60; 0.60 |
+| Flower 1.42 in the same run (s) | 58.4, 36.5, 23.4; 27.5, 23.4, 21.9; 28.5, 23.2, 21.1 | 28.3, 23.4, 22.8; 28.5, 23.9, 21.5; 28.9, 23.1, 21.6 |
+| Metadata, 5 servers, uploads over 10, 10 and 60 s: core-s | 30.3, 26.6, 69.7; 26.5, 23.1, 66.0; 28.7, 25.6, 68.7 | 26.0, 24.5, 69.6; 27.9, 24.4, 67.7; 29.2, 24.6, 69.3 |
+| Requests to etcd per update | 5.9, 5.2, 22.1; 6.0, 5.2, 22.7; 5.9, 5.2, 22.6 | 6.0, 5.3, 22.8; 5.9, 5.2, 22.7; 6.0, 5.3, 22.5 |
+| Raft entries | 376, 322, 1,557; 378, 328, 1,584; 373, 330, 1,565 | 360, 319, 1,528; 356, 320, 1,535; 364, 324, 1,518 |
+| Acknowledgement p99 (s) | 0.33, 0.35, 0.25; 0.33, 0.24, 0.36; 0.29, 0.22, 0.18 | 0.29, 0.22, 0.20; 0.32, 0.25, 0.20; 0.34, 0.22, 0.41 |
+| Metadata, 15 servers: core-s | 101, 77, 237; 89, 70, 224; 82, 68, 224 | 79, 61, 236; 78, 61, 221; 80, 62, 251 |
+| Requests to etcd per update | 17.9, 14.6, 60.9; 17.2, 14.7, 62.6; 17.0, 14.5, 61.6 | 16.6, 14.5, 62.2; 16.4, 13.9, 62.6; 16.7, 14.5, 62.3 |
+| Raft entries | 434, 351, 1,643; 401, 346, 1,634; 403, 351, 1,644 | 368, 344, 1,598; 365, 329, 1,587; 374, 342, 1,588 |
+| Acknowledgement p99 (s) | 1.66, 0.45, 0.37; 1.56, 0.65, 0.86; 1.29, 0.46, 0.39 | 1.27, 0.38, 0.39; 1.04, 0.43, 0.38; 1.13, 0.42, 0.65 |
+| CPU of an upload, bursts 1 to 3 (ms) | -; 249, 190, 194; 268, 246, 217 | 266, 215, 193; 227, 200, 193; 291, 261, 246 |
+| Cores of an idle server, alone | 0.027; 0.024; 0.025 | 0.028; 0.023; 0.021 |
+| Among 3 | 0.047; 0.044; 0.043 | 0.048; 0.044; 0.046 |
+| Among 9 | -; 0.067; 0.070 | 0.075; 0.075; 0.084 |
+| Among 3, with waiting members | 0.070; 0.058; 0.063 | 0.064; 0.064; 0.084 |
+| Adapters' round, 40 kB (s) | 0.09-0.21; 0.08-0.13; 0.09-0.19 | 0.08-0.18; 0.09-0.15; 0.09-0.17 |
+| 100 MB (s) | 0.65-0.90 (three of six cases); 0.57-1.01; 0.63-0.95 | 0.57-0.80; 0.60-0.93; 0.62-0.87 |
+| Loading a model, 40 kB (s) | 0.02-0.04 in each | 0.02-0.04 in each |
+| 100 MB (s) | -; 0.14-0.33; 0.12-0.33 | 0.12-0.33; 0.13-0.35; 0.14-0.36 |
+
+The third rounds of 20 members are a tie, since their ranges overlap: 8.2 times Flower's speed against 7.4. 0.5.0 had 6.4 on another day, in the previous section, so the
+rise from that figure shows no gain. An idle server among nine uses more CPU in every run than with 0.5.0, by about a tenth; the cause was not investigated.
+With 15 servers, a burst of uploads costs about a tenth less CPU.
+
+The round of 600 members did not finish before the timeout in any run. `release_cost.py` gave one figure, 0.93 s for 0.5.0 without candidates. `commands.py` and
+`shard_verification.py` were not run. The manual keeps the previous figures of those four.
