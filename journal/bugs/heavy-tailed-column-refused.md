@@ -4,7 +4,7 @@
 - **Symptom:** 10-15% of columns with a Pareto tail of index 1.1 were refused, although no member had made an error.
 - **Cause:** The [limit on a minority's share of the variance](extreme-value-distorts-statistics.md) was 10 times the others' standard deviation for every column.
   The largest draw of such a tail is t times the next with a probability near 1 / t, at any row count.
-- **First fix, since removed:** The limit was 100 if the other members show a heavy tail: their variance exceeds 3 squared means, and their own variances differ by a factor of 2.
+- **First fix:** The limit was 100 if the other members show a heavy tail: their variance exceeds 3 squared means, and their own variances differ by a factor of 2.
   It stayed 10 for a member whose sum is too large for a few extreme values, as after a wrong unit.
 
 Refused columns of 400, in percent, for 5 members of about 200 or 3,000 rows and 20 members of about 500, with k = 5:
@@ -30,9 +30,22 @@ That limit also accepted errors in ordinary skewed amounts, of which it saved al
 | Pareto 1.5 | 0.7-1.7 | 1.7-2.0 | 28-76 | 0 |
 | Pareto 1.1 | 1.7-3.0 | 9.7-21 | 49-69 | 0 |
 
-- **Fix:** The limit is 10 for every column, and the tests for a heavy tail are deleted. No limit separates all draws from errors, and a genuine value does the same harm:
-  the variance discloses it, and shrinks the feature. Only its member knows which it is, so the refusal names `--allow-extreme COLUMN`, which publishes the exact result of unchanged tables.
-- **Cost:** The operator confirms more columns with a Pareto tail. Before, a refused column could be published only from altered tables.
+- **Second fix:** The limit became 10 for every column, and the refusal names `--allow-extreme COLUMN`, which publishes the exact result of unchanged tables.
+  That brought the symptom back, and `test_heavy_tail_is_rarely_refused` was deleted with it. A review of the tests found that.
+- **Third fix:** The tests for a heavy tail are back, and so is that test, unchanged. The limit is 25 times the number of members in the minority, instead of 100.
+  The largest value is t times the (j + 1)th with a probability near j / t, so a limit that ignores j refuses mostly for its larger minorities.
+
+Refused columns in percent, for 5 and 12 members of 300 rows (k = 3), and 20 of 500 and 5 of 3,000 (k = 5). The first row has 2,000 columns for each, and the others 200:
+
+| Column | Limit 10 | 25 | 25 for each member | 100 |
+|---|---|---|---|---|
+| Pareto 1.1, genuine | 6.8-12.6 | 2.6-5.5 | 1.6-3.6 | 0.8-2.8 |
+| Pareto 1.1, one value that multiplies the deviation by 30 | 100 | 100 | 100 | 28-43 |
+| Lognormal (σ = 1.5 or 2), the same | 100 | 100 | 100 | 0.5-79 |
+| Pareto 1.1, one member in cents | 85-96 | 85-96 | 85-96 | 85-96 |
+
+- **Cost:** A value that multiplies the deviation by 15 passes in 52-97% of lognormal (σ = 2) and Pareto columns. It is still always refused in gamma and lognormal (σ = 1) columns of five or more members.
 - **Rejected:** A limit that grew with both signs up to 270 refused more genuine columns of five members (3-5%), and passed more errors among 20.
   Omitting or capping the extreme member's values: the result would no longer be that of all rows.
-- **Tests:** `test_skewed_amounts_are_published_but_excuse_no_error`, `test_confirmed_heavy_tail_is_never_refused`, `test_replacement_revocation_and_differencing`.
+- **Remaining:** No limit separates all draws from errors, and only the member knows which it has. `test_heavy_tail_is_never_refused` is expected to fail.
+- **Tests:** `test_heavy_tail_is_rarely_refused`, `test_skewed_amounts_are_published_but_excuse_no_error`, `test_confirmed_heavy_tail_is_never_refused`, `test_replacement_revocation_and_differencing`.

@@ -9,5 +9,5 @@
 - **Result:** All three cases are refused. Genuine Pareto columns of index 1.1 are still refused in only 2% of 200.
 - **Cost:** Genuine Pareto columns with random signs are refused in 7-10% again, instead of 1-3%.
 - **Replaced:** If the mean was about three times its standard error at each member, 2-3% of wrong units still passed, since their moments equal those of one extreme value.
-  The limit is now [10 for every column](heavy-tailed-column-refused.md).
+  The limit is now [25](heavy-tailed-column-refused.md), which cents exceed among five such members.
 - **Tests:** `test_dissimilar_members_excuse_no_error_in_a_signed_column_and_no_total`, `test_wrong_unit_in_a_column_with_a_small_mean_is_always_refused`.

@@ -272,6 +272,11 @@ def count_refusals(member_count, change=list, extreme_columns=()):
     return refusal_count
 
 
+@pytest.mark.parametrize("member_count", [5, 12])
+def test_heavy_tail_is_rarely_refused(member_count):
+    assert count_refusals(member_count) <= 8
+
+
 @pytest.mark.parametrize("member_count", [3, 5, 12])
 def test_confirmed_heavy_tail_is_never_refused(member_count):
     assert not count_refusals(member_count, extreme_columns=["X"])
@@ -319,6 +324,11 @@ def test_wrong_unit_in_a_column_with_a_small_mean_is_always_refused():
     tables.append({"x": 100 * np.resize([1.06, -0.94], 400)})
     with pytest.raises(RequestError, match="'member-4' multiply"):
         pool_tables(tables, numeric_columns=["x"])
+
+
+@mark_known_issue("the moments cannot tell the most extreme draws of a heavy tail from an error")
+def test_heavy_tail_is_never_refused():
+    check_promise(not count_refusals(3), "a column of genuine amounts was refused")
 
 
 def test_column_that_varies_at_too_few_members_is_withheld():

@@ -27,9 +27,17 @@ from layerfair.protocol.statistics import (
 
 MAX_POOLED_CATEGORY_COUNT = 1_000_000
 # Fewer than the minimum of members may not multiply a standard deviation by more than this. The
-# other members need enough values to estimate theirs. No limit tells an error from a heavy tail:
-# see journal/bugs/heavy-tailed-column-refused.md.
+# other members need enough values to estimate theirs.
 _MAX_DEVIATION_RATIO, _MIN_OTHER_VALUE_COUNT = 10.0, 10
+# One member's limit in a heavy tail. A higher one accepts errors in ordinary skewed amounts, and a
+# lower one refuses more genuine Pareto tails: see journal/bugs/heavy-tailed-column-refused.md.
+_MAX_HEAVY_TAIL_RATIO = 25.0
+# Its signs: a variance of this many squared means, and members' variances that differ this much.
+_MIN_RELATIVE_VARIANCE, _MIN_VARIANCE_RATIO = 3.0, 2.0
+# The norm of a member's values, as a multiple of a total among them that exceeds the limit of 10.
+_MAX_TOTAL_NORM_RATIO = 1.05
+# Half of the other members need a sum of this many norms, which values around 0 rarely reach.
+_MIN_TYPICAL_SUM_RATIO = 3.0
 # Of a value that was stored as float32, and of a difference that should be 0.
 _RELATIVE_ROUNDING_ERROR, _ABSOLUTE_ROUNDING_ERROR = 2.0**-23, 1e-12
 
@@ -49,6 +57,41 @@ def _pool_moments(moments: NDArray[np.float64]) -> tuple[int, float, float]:
     mean_offset = math.fsum(counts * offsets) / count
     deviation_sum = math.fsum(deviation_sums + counts * (offsets - mean_offset) ** 2)
     return count, origin + mean_offset, deviation_sum / count
+
+
+def _may_have_error(
+    minority: NDArray[np.float64], others: NDArray[np.float64], other_mean: float
+) -> bool:
+    """Return whether the sums of `minority` show a wrong unit or a total, or cannot show either."""
+    counts, means, _, deviation_sums = np.vstack([minority, others]).T
+    sums = math.copysign(1, other_mean) * counts * means
+    norms = np.sqrt(deviation_sums + counts * means**2)
+    # Values of one sign have a sum of at least their norm. Values that cancel hide a wrong unit.
+    margins = (sums - _MIN_TYPICAL_SUM_RATIO * norms)[len(minority) :]
+    if (sums < (1 - _RELATIVE_ROUNDING_ERROR) * norms).any() or np.mean(margins > 0) < 0.5:
+        return True
+    # A wrong unit raises a member's sum by far more than its two largest values.
+    max_sums = _MAX_DEVIATION_RATIO * counts * abs(other_mean) + np.sqrt(2 * deviation_sums)
+    # A row of totals is half of the sum, and nearly all of the norm.
+    has_total = (sums <= 2 * norms) & (2 * norms <= _MAX_TOTAL_NORM_RATIO * sums) & (sums > 0)
+    return bool(((sums > max_sums) | has_total)[: len(minority)].any())
+
+
+def _compute_max_ratio(minority: NDArray[np.float64], others: NDArray[np.float64]) -> float:
+    """Return the factor by which `minority` may multiply the standard deviation of `others`.
+
+    It is higher if `others` show a heavy tail, of which a single value often sets the variance.
+    """
+    _, mean, variance = _pool_moments(others)
+    variances = [total / count for count, _, _, total in others if total > 0]
+    if not variances or _may_have_error(minority, others, mean):
+        return _MAX_DEVIATION_RATIO
+    # Neither sign suffices: a mean near 0 gives the first, and dissimilar members the second.
+    relative_variance = variance / max(mean**2, _ABSOLUTE_ROUNDING_ERROR**2)
+    variance_ratio = max(variances) / min(variances)
+    is_heavy = relative_variance > _MIN_RELATIVE_VARIANCE and variance_ratio > _MIN_VARIANCE_RATIO
+    # The largest value is t times the (j + 1)th with a probability near j / t.
+    return len(minority) * _MAX_HEAVY_TAIL_RATIO if is_heavy else _MAX_DEVIATION_RATIO
 
 
 class _NumericColumn:
@@ -90,8 +133,9 @@ class _NumericColumn:
         order = np.lexsort((self._member_ids, -mean_squares))
 
         def is_dominant(member_count: int) -> bool:
-            count, _, other_variance = _pool_moments(moments[order[member_count:]])
-            is_exceeded = variance > _MAX_DEVIATION_RATIO**2 * other_variance
+            minority, others = np.split(moments[order], [member_count])
+            count, _, other_variance = _pool_moments(others)
+            is_exceeded = variance > _compute_max_ratio(minority, others) ** 2 * other_variance
             return is_exceeded and count >= _MIN_OTHER_VALUE_COUNT
 
         max_count = min(min_member_count - 1, (self.member_count - 1) // 2)
