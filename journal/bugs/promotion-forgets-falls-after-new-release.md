@@ -7,6 +7,9 @@
   as [a fall on a lost candidate](refused-candidate-wins-in-absence.md) delays three candidates.
 - **Not chosen:** Counting them without a time limit. A challenger's first releases are worse for everybody, so members that have been absent since would prevent every promotion without `--force`.
 - **Second fix:** A review found that a promotion despite such falls, forced or with up to k of them, listed nobody. It now lists those members.
-- **Open:** A later promotion does not. Only each member's latest comparison is stored, so an old fall of one group looks like one that all members shared.
-  Listing them all would make the loaders refuse the promoted model for every member that has been absent since the challenger's first releases.
-- **Test:** `test_recent_falls_of_members_that_have_not_compared_again_prevent_a_promotion`, `test_promotion_lists_a_member_that_has_not_compared_since_its_fall`, whose second case is an expected failure.
+- **Third fix:** After three intervals, a promotion neither waited for such members nor listed them, because an old fall of one group looked like one that all members shared.
+  Each comparison now also stores the version from which that member has had no clear fall. An old fall delays the promotion if half of the members that have compared again had none by then.
+  The promotion and `models compare` list every member whose latest comparison shows a clear fall, as a release does after a lost candidate.
+- **Cost:** A member that has been absent since a challenger's first releases is listed, although those were worse for everybody. Its loader refuses the promoted model until it evaluates a later winner, or passes `allow_worse=True`.
+  Nothing shows that the challenger has become good for it, and it has not trained the challenger since. A group that fell and never returns needs `--force` or a revocation.
+- **Tests:** `test_recent_falls_of_members_that_have_not_compared_again_prevent_a_promotion`, `test_promotion_lists_a_member_that_has_not_compared_since_its_fall`.

@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 from support.cluster import start_cluster
 from support.commands import read_json, run_command
-from support.known_issues import check_promise, mark_known_issue
 from support.members import EVALUATION, PerturbedModel
 from support.models import add_model, connect_to_model, create_weights
 
@@ -136,10 +135,14 @@ def test_promotion_needs_scores_of_a_quarter_of_the_champions_members(tmp_path):
         assert "only 1 of 8" in run_command(admin, "models", "promote", "pilot", expected_code=1)
 
 
-@pytest.mark.parametrize(("round_count", "expected_code"), [(1, 1), (4, 0)])
+@pytest.mark.parametrize(
+    ("round_count", "earlier_accuracy", "expected_code"),
+    [(1, None, 1), (4, None, 0), (4, 0.5, 0), (4, 0.9, 1)],
+)
 def test_recent_falls_of_members_that_have_not_compared_again_prevent_a_promotion(
-    tmp_path, round_count, expected_code
+    tmp_path, round_count, earlier_accuracy, expected_code
 ):
+    """Old falls do too, if the member that has compared again had none at that time."""
     options = {"round_seconds": 0.1, "release_approval": "manual", "release_interval": 1}
     with start_cluster(tmp_path, **options) as cluster:
         admin, (first_kit, *fallen_kits) = cluster.admin_kit, cluster.member_kits.values()
@@ -151,6 +154,8 @@ def test_recent_falls_of_members_that_have_not_compared_again_prevent_a_promotio
             scores = {"wide": accuracy, "default": 0.8}
             assert compare_challenger(kit, "wide", lambda n, _: Evaluation(0.5, scores[n], 1000))
 
+        if earlier_accuracy:
+            compare_accuracy(first_kit, earlier_accuracy)
         for kit in fallen_kits:
             compare_accuracy(kit, 0.5)
         member = connect_to_model(cluster, "wide")[0]
@@ -165,15 +170,12 @@ def test_recent_falls_of_members_that_have_not_compared_again_prevent_a_promotio
             run_command(admin, "models", "promote", "wide")
 
 
-@pytest.mark.parametrize(
-    "round_count",
-    [1, pytest.param(4, marks=mark_known_issue("falls on old releases of a challenger expire"))],
-)
+@pytest.mark.parametrize("round_count", [1, 4])
 def test_promotion_lists_a_member_that_has_not_compared_since_its_fall(tmp_path, round_count):
     options = {"round_seconds": 0.1, "release_approval": "manual", "release_interval": 1}
-    with start_cluster(tmp_path, **options) as cluster:
-        admin, kits = cluster.admin_kit, cluster.member_kits
-        (_, first_kit), (fallen_id, fallen_kit), (_, recovered_kit) = kits.items()
+    with start_cluster(tmp_path, member_count=4, **options) as cluster:
+        admin, (_, fallen_id, _, revoked_id) = cluster.admin_kit, cluster.member_kits
+        first_kit, fallen_kit, recovered_kit, revoked_kit = cluster.member_kits.values()
         run_command(admin, "model", "release", 0)
         add_model(cluster, "wide", "--challenges", "default")
         run_command(admin, "model", "release", 0, "--model", "wide")
@@ -182,17 +184,18 @@ def test_promotion_lists_a_member_that_has_not_compared_since_its_fall(tmp_path,
             scores = {"wide": accuracy, "default": 0.8}
             assert compare_challenger(kit, "wide", lambda n, _: Evaluation(0.5, scores[n], 1000))
 
-        for kit in (fallen_kit, recovered_kit):
+        for kit in (fallen_kit, recovered_kit, revoked_kit):
             compare_accuracy(kit, 0.5)
+        run_command(admin, "member", "revoke", revoked_id)
         member = connect_to_model(cluster, "wide")[0]
         for _ in range(round_count):
             member.complete_round()
         run_command(admin, "model", "release", round_count, "--model", "wide")
         for kit in (first_kit, recovered_kit):
             compare_accuracy(kit, 0.9)
+        assert read_json(admin, "models", "compare", "wide")["harmed_member_ids"] == [fallen_id]
         run_command(admin, "models", "promote", "wide")
-        harmed_ids = read_json(admin, "report", "--release").get("harmed_member_ids")
-    check_promise(harmed_ids == [fallen_id], harmed_ids)
+        assert read_json(admin, "report", "--release")["harmed_member_ids"] == [fallen_id]
 
 
 def test_members_compare_again_in_a_new_primary_metric(cluster):

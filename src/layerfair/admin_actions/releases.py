@@ -53,12 +53,12 @@ def release_version(
     last_known: LastKnownByVersion,
     promotion: Mapping[str, Any] | None = None,
     comparisons: Sequence[StoredComparison] = (),
-    recent_comparisons: Sequence[StoredComparison] = (),
+    latest_comparisons: Sequence[StoredComparison] = (),
 ) -> Action:
     """Release `version`, with a report of its `scores`, which are None if it was not retained.
 
     `comparisons` are those of the challenger's release, in a `promotion`. For the other members,
-    a clear fall in `recent_comparisons`, which include its earlier releases, counts.
+    a clear fall in `latest_comparisons`, which include its earlier releases, counts.
     Retention deletes the key that this compares, so a released model is never collected.
     """
     version_key = keys.build_key(keys.VERSIONS, version)
@@ -75,12 +75,12 @@ def release_version(
         if scores is None:
             raise VersionChangedError(version)
         evaluations, earlier_scores = scores
-        if (current := change.releases.current) and (comparisons or recent_comparisons):
+        if (current := change.releases.current) and (comparisons or latest_comparisons):
             compared = [item for item in comparisons if item.digests[1] == current.model.digest]
             state = change.decision_state
             falls = record_promotion_falls(state.falls, compared, change.primary_metric)
             compared_ids = {item.challenger.member_id for item in compared}
-            outdated = [c for c in recent_comparisons if c.challenger.member_id not in compared_ids]
+            outdated = [c for c in latest_comparisons if c.challenger.member_id not in compared_ids]
             earlier_falls = record_promotion_falls({}, outdated, change.primary_metric)
             falls = add_clear_falls(falls, earlier_falls)
             change.decision_state = replace(state, falls=falls, winner=None)

@@ -200,7 +200,7 @@ def _print_comparison(name: str, comparison: dict[str, Any]) -> None:
     headers = [">Members", f">{name}", f">{champion_name}", ">Gain", ">Standard error"]
     print_table([result["metric"], *headers], rows)
     if harmed_ids := comparison.get("harmed_member_ids"):
-        typer.echo(f"{name} is clearly worse for {', '.join(harmed_ids)}.")
+        typer.echo(f"{name} is clearly worse for {', '.join(harmed_ids)}, as last compared.")
     for model_name, role in ((name, "challenger"), (champion_name, "champion")):
         if count := result[f"{role}_failure_count"]:
             members = format_count(count, "member")

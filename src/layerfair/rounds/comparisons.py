@@ -27,7 +27,7 @@ from layerfair.rounds.evaluations import BoundEvaluation, reduce_evaluation
 from layerfair.rounds.records import StoredEvaluation, find_record
 from layerfair.rounds.releases.records import Release
 
-# A fall on an earlier release of the challenger counts for this many of its release intervals.
+# Even a fall that most members shared delays a promotion for this many release intervals.
 _RECENT_INTERVAL_COUNT = 3
 
 
@@ -52,6 +52,8 @@ class StoredComparison:
     champion: StoredEvaluation
     primary_metric: str = DEFAULT_PRIMARY_METRIC
     """The one that was requested. Release 0.5.0 did not store it."""
+    first_unharmed_version: int | None = None
+    """The challenger's version from which none of the member's comparisons had a clear fall."""
 
     def summarize(self) -> PairedEvaluation:
         return PairedEvaluation(self.challenger.summarize(), self.champion.summarize())
@@ -101,7 +103,10 @@ def has_compared(snapshot: Snapshot, member_id: str, releases: ReleasePair) -> b
 
 
 def plan_comparison(
-    releases: ReleasePair | None, challenger: BoundEvaluation, champion: BoundEvaluation
+    snapshot: Snapshot,
+    releases: ReleasePair | None,
+    challenger: BoundEvaluation,
+    champion: BoundEvaluation,
 ) -> Transaction:
     if releases is None or releases.digests != (challenger.digest, champion.digest):
         raise RequestError(
@@ -120,7 +125,13 @@ def plan_comparison(
         reduce_evaluation(member_id, releases.champion.version, champion.evaluation),
         releases.primary_metric,
     )
-    return Transaction(puts={get_comparison_key(member_id): encode_json(stored)})
+    key = get_comparison_key(member_id)
+    if counts[0] and not list_harmed_ids([stored], releases.primary_metric):
+        previous = find_record(snapshot, key, StoredComparison)
+        version = previous.first_unharmed_version if previous else None
+        version = releases.challenger.version if version is None else version
+        stored = replace(stored, first_unharmed_version=version)
+    return Transaction(puts={key: encode_json(stored)})
 
 
 def record_promotion_falls(
@@ -138,12 +149,10 @@ def record_promotion_falls(
     return record_falls(falls, evaluations, all_pairs[:1], outlier_limit, primary_metric)
 
 
-def select_recent_comparisons(
-    comparisons: Sequence[StoredComparison], challenger: Release, interval: int
-) -> list[StoredComparison]:
-    """`challenger` is that model's current release, and `interval` its `release_interval`."""
-    min_version = challenger.version - _RECENT_INTERVAL_COUNT * interval
-    return [item for item in comparisons if item.challenger.version >= min_version]
+def list_harmed_ids(
+    comparisons: Sequence[StoredComparison], primary_metric: str
+) -> tuple[str, ...]:
+    return list_clear_falls(record_promotion_falls({}, comparisons, primary_metric))
 
 
 def check_earlier_falls(
@@ -152,14 +161,24 @@ def check_earlier_falls(
     releases: ReleasePair,
     interval: int,
 ) -> ComparisonResult:
-    """Return `result` with a `harm` if too many recent but outdated `comparisons` clearly fell.
+    """Return `result` with a `harm` if too many outdated `comparisons` clearly fell.
 
-    `interval` is the challenger's `release_interval`.
+    A challenger's first releases are worse for everybody. So an old fall counts only if half of the
+    members that have compared again had none by then. `interval` is its `release_interval`.
     """
-    recent = select_recent_comparisons(comparisons, releases.challenger, interval)
-    outdated = [item for item in recent if not item.is_current(releases)]
-    count = len(list_clear_falls(record_promotion_falls({}, outdated, releases.primary_metric)))
-    if result.harm or count <= compute_outlier_limit(len(recent)):
+    unharmed_versions = [
+        math.inf if item.first_unharmed_version is None else item.first_unharmed_version
+        for item in comparisons
+        if item.is_current(releases) and item.challenger.sample_count
+    ]
+    min_version = min(
+        releases.challenger.version - _RECENT_INTERVAL_COUNT * interval,
+        statistics.median_low(unharmed_versions or [math.inf]),
+    )
+    counted = [item for item in comparisons if item.challenger.version >= min_version]
+    outdated = [item for item in counted if not item.is_current(releases)]
+    count = len(list_harmed_ids(outdated, releases.primary_metric))
+    if result.harm or count <= compute_outlier_limit(len(counted)):
         return result
     harm = f"it was clearly worse for {count} members that have not compared again since"
     return replace(result, harm=harm)

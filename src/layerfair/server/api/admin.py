@@ -22,6 +22,7 @@ from layerfair.admin_actions.audit import (
     read_request_entry,
 )
 from layerfair.admin_actions.member_settings import change_member_settings
+from layerfair.admin_actions.models import list_enrollments
 from layerfair.admin_actions.releases import VersionScores, release_candidate, release_version
 from layerfair.admin_actions.round_control import VersionChangedError
 from layerfair.admin_actions.server_changes import allocate_generation
@@ -31,7 +32,7 @@ from layerfair.config import SERIAL_PATTERN, parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.comparisons import StoredComparison, select_recent_comparisons
+from layerfair.rounds.comparisons import StoredComparison
 from layerfair.rounds.credentials import NamedCredential, list_named_credentials
 from layerfair.rounds.erasures import ERASED_HASH_RANGE, get_pseudonyms, list_erased_hashes
 from layerfair.rounds.last_known import LastKnownByVersion
@@ -371,16 +372,16 @@ async def export_weights(
 async def _read_comparisons(
     request: web.Request, challenger_name: str
 ) -> tuple[list[StoredComparison], list[StoredComparison]]:
-    """Return the members' comparisons of that model's current release, and of its recent ones."""
+    """Return the enrolled members' comparisons of that model's current release, and all of them."""
     metadata = (await request.app[SERVED_MODELS].read_model(challenger_name)).context.metadata
-    snapshot = await metadata.read(
-        keys.RELEASES, *keys.SETTINGS_KEYS, keys.build_range(keys.COMPARISONS)
-    )
+    ranges = map(keys.build_range, (keys.COMPARISONS, keys.MEMBERS))
+    snapshot = await metadata.read(keys.RELEASES, *ranges)
     if (release := get_releases(snapshot).current) is None:
         return [], []
+    member_ids = list_enrollments(snapshot)
     stored = list_records(snapshot, keys.COMPARISONS, StoredComparison)
-    recent = select_recent_comparisons(stored, release, get_settings(snapshot).release_interval)
-    return [item for item in stored if item.digests[0] == release.model.digest], recent
+    stored = [item for item in stored if item.challenger.member_id in member_ids]
+    return [item for item in stored if item.digests[0] == release.model.digest], stored
 
 
 @routes.post("/v1/admin/releases")

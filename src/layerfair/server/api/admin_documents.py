@@ -101,7 +101,7 @@ class Comparison(BaseModel):
     harmed_member_ids: list[str] = Field(
         default=[],
         exclude_if=not_,
-        description="Those for which the challenger is clearly worse. Omitted if there are none.",
+        description="Those whose latest comparison shows a clear fall. Omitted if there are none.",
     )
 
 

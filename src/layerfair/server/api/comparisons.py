@@ -1,11 +1,11 @@
 """The routes through which members compare a challenger with its champion."""
 
 from dataclasses import dataclass
+from itertools import chain
 
 from aiohttp import web
 
 from layerfair._support.serialization import encode_json
-from layerfair.aggregation.member_harm import list_clear_falls
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.evaluation import SAVED_HEADER
@@ -95,7 +95,7 @@ async def put_evaluations(request: web.Request) -> web.Response:
         # A change of the eligible members rewrites the open round.
         models = await _read_models(request, key, keys.OPEN_ROUND)
         releases, snapshot = models.releases, models.challenger
-        writes = comparisons.plan_comparison(releases, *evaluations)
+        writes = comparisons.plan_comparison(snapshot, releases, *evaluations)
         revisions = get_revisions(snapshot, key, keys.OPEN_ROUND, request[CALLER].credential_key)
         if (
             releases and comparisons.has_compared(snapshot, member_id, releases)
@@ -116,7 +116,8 @@ async def get_comparison(request: web.Request) -> web.Response:
     current = [item for item in stored if releases and item.is_current(releases)]
     challenger, champion = (get_releases(s).current for s in (models.challenger, models.champion))
     metric = get_primary_metric(models.champion)
-    falls = comparisons.record_promotion_falls({}, current, metric)
+    outdated = [item for item in stored if not (releases and item.is_current(releases))]
+    harmed_ids = (comparisons.list_harmed_ids(items, metric) for items in (current, outdated))
     if (result := comparisons.summarize_comparisons(current, metric)) and releases:
         interval = get_settings(models.challenger).release_interval
         result = comparisons.check_earlier_falls(result, stored, releases, interval)
@@ -127,6 +128,6 @@ async def get_comparison(request: web.Request) -> web.Response:
         eligible_member_count=len(champion_ids),
         compared_member_count=sum(item.challenger.sample_count > 0 for item in current),
         result=result,
-        harmed_member_ids=list(list_clear_falls(falls)),
+        harmed_member_ids=sorted(chain(*harmed_ids)),
     )
     return web.json_response(body=encode_json(comparison))
