@@ -29,6 +29,7 @@ from layerfair.config import RoundSettings
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.rounds import keys
+from layerfair.rounds.erasures import get_open_round_numbers, list_unfinished_erasures
 from layerfair.rounds.models import SHARED_PREFIXES, list_model_names, scope_key
 from layerfair.rounds.records import (
     Checkpoint,
@@ -86,6 +87,11 @@ def _apply_access_list(
 def _repeat_erasures(values: dict[str, bytes], access_list: AccessList) -> dict[str, bytes]:
     """Erase the members that were erased after the backup, and revoke other unlisted ones."""
     listed_ids = {member.member_id for member in access_list.members}
+    numbers = get_open_round_numbers(snapshot := build_snapshot(values))
+    values = values | {
+        erasure.key: encode_json(replace(erasure, open_round_numbers=numbers))
+        for erasure in list_unfinished_erasures(snapshot).values()
+    }
     for member in list_records(build_snapshot(values), keys.MEMBERS, Member):
         if member.credential_hash in access_list.erased_hashes:
             pseudonym = access_list.pseudonyms.get(member.credential_hash)

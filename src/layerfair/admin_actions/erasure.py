@@ -2,24 +2,34 @@
 
 import secrets
 import time
+from collections.abc import Iterable
 from dataclasses import replace
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.admin_actions.audit import Action, AuditEntry, Change
 from layerfair.errors import RequestError
-from layerfair.metadata import Snapshot, Transaction
+from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import encode_retired_hashes
-from layerfair.rounds.erasures import ERASURE_RANGE, Erasure, encode_erased_hashes
+from layerfair.rounds.erasures import (
+    ERASURE_RANGE,
+    Erasure,
+    encode_erased_hashes,
+    get_open_round_numbers,
+)
 from layerfair.rounds.invitations import get_invitation_key
-from layerfair.rounds.models import MODEL_RANGE, get_record_key, list_model_records
+from layerfair.rounds.models import MODEL_RANGE, get_record_key, list_model_records, scope_key
 from layerfair.rounds.records import Identity, Member, find_record, get_revisions, list_records
 
 
 def plan_erasure(snapshot: Snapshot, member_id: str, pseudonym: str | None = None) -> Change:
     """Delete the member from the lists from which later rounds and reports take IDs."""
     member = find_record(snapshot, keys.build_key(keys.MEMBERS, member_id), Member)
-    erasure = Erasure(pseudonym or f"erased-{secrets.token_hex(6)}", member_id, time.time())
+    pseudonym, numbers = (
+        pseudonym or f"erased-{secrets.token_hex(6)}",
+        get_open_round_numbers(snapshot),
+    )
+    erasure = Erasure(pseudonym, member_id, time.time(), open_round_numbers=numbers)
     credential_hashes = ([member.credential_hash] if member else []) + [
         keys.parse_last_part(entry.key)
         for entry in snapshot.list(keys.RETIRED_HASHES)
@@ -59,7 +69,7 @@ def _was_invited(snapshot: Snapshot, member_id: str) -> bool:
     )
 
 
-def erase_member(member_id: str) -> Action:
+def erase_member(member_id: str, model_names: Iterable[str]) -> Action:
     member_key = keys.build_key(keys.MEMBERS, member_id)
 
     def plan_change(snapshot: Snapshot) -> Change:
@@ -72,12 +82,13 @@ def erase_member(member_id: str) -> Action:
         return plan_erasure(snapshot, member_id)
 
     retired_range, audit_range = map(keys.build_range, (keys.RETIRED_HASHES, keys.AUDIT_ENTRIES))
-    ranges = (
+    ranges: tuple[Range | str, ...] = (
         member_key,
         retired_range,
         audit_range,
         MODEL_RANGE,
         ERASURE_RANGE,
         keys.ERASURE_COUNT,
+        *(scope_key(name, keys.OPEN_ROUND) for name in model_names),
     )
     return Action("member.erase", member_id, ranges, plan_change)

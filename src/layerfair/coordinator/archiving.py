@@ -15,6 +15,7 @@ from layerfair.rounds.records import (
     Archive,
     ArchiveSegment,
     CommittedRound,
+    LiveSettings,
     RoundRecord,
     Update,
     find_record,
@@ -33,8 +34,13 @@ from layerfair.storage.writer import create_memory_source, write_object
 
 EVALUATION_WINDOW_ROUNDS = 32
 _MAX_SEGMENT_BYTES = 32 << 20
-_BATCH_ROUNDS = 8
+BATCH_ROUNDS = 8
 _MAX_DELETES = 2000  # Per transaction. An update's key has up to 2.3 kB.
+
+
+def get_archive_window(settings: LiveSettings) -> int:
+    """Return how many later rounds must be committed before a round is archived."""
+    return max(EVALUATION_WINDOW_ROUNDS, settings.max_staleness + 1)
 
 
 async def archive_rounds(term: Term) -> NextWork:
@@ -45,9 +51,8 @@ async def archive_rounds(term: Term) -> NextWork:
     input_keys = (keys.ARCHIVE, keys.COMMITTED, *keys.SETTINGS_KEYS)
     state_snapshot = await term.metadata.read(*input_keys)
     archive, settings = get_archive(state_snapshot), get_settings(state_snapshot)
-    numbers = range(archive.watermark + 1, archive.watermark + 1 + _BATCH_ROUNDS)
-    window = max(EVALUATION_WINDOW_ROUNDS, settings.max_staleness + 1)
-    if numbers[-1] + window > get_record(state_snapshot, keys.COMMITTED, int):
+    numbers = range(archive.watermark + 1, archive.watermark + 1 + BATCH_ROUNDS)
+    if numbers[-1] + get_archive_window(settings) > get_record(state_snapshot, keys.COMMITTED, int):
         return term.metadata.wait_for_change(input_keys, state_snapshot.revision)
     await confirm_snapshot(term.network, state_snapshot)
     # Closing the evaluation window first makes the reports final. Version 0 has no round.

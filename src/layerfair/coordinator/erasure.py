@@ -16,7 +16,12 @@ from layerfair.coordinator import erased_records as records
 from layerfair.coordinator.fenced_term import Term, read_checkpoint
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.erasures import ERASURE_RANGE, Erasure, list_unfinished_erasures
+from layerfair.rounds.erasures import (
+    ERASURE_RANGE,
+    Erasure,
+    format_pending_reason,
+    list_unfinished_erasures,
+)
 from layerfair.rounds.models import (
     MODEL_RANGE,
     list_model_names,
@@ -60,12 +65,12 @@ def _is_at_rest(snapshot: Snapshot) -> bool:
 
 def _describe_waits(name: str, is_paused: bool, has_history: bool, has_rounds: bool) -> list[str]:
     if is_paused:
-        return [f"model {name!r} must publish its closed round"]
+        return [format_pending_reason(name, "publish its closed round")]
     steps = {
         "publish a round, to drop its update": has_history,
         "archive the rounds that name it": has_rounds,
     }
-    return [f"model {name!r} must {step}, or be paused" for step in steps if steps[step]]
+    return [format_pending_reason(name, f"{step}, or be paused") for step in steps if steps[step]]
 
 
 @dataclass
@@ -113,7 +118,9 @@ class Eraser:
         for member_id, erasure in erasures.items():
             saved = replace(erasure, pending_reasons=tuple(reasons[member_id]))
             if not saved.pending_reasons:
-                saved = replace(saved, member_id=None, finished_at=time.time())
+                saved = replace(
+                    saved, member_id=None, finished_at=time.time(), open_round_numbers={}
+                )
                 puts[keys.ERASURE_COUNT] = encode_json(count + 1)
             if saved != erasure:
                 puts[erasure.key] = encode_json(saved)

@@ -23,6 +23,7 @@ from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.bootstrap import bootstrap_deployment
 from layerfair.coordinator.closed_round import list_round_ranges
 from layerfair.coordinator.commit import commit_published_round
+from layerfair.coordinator.erasure_deadline import ErasureDeadline
 from layerfair.coordinator.event_ages import EventAges
 from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.guard_check import GuardCheck
@@ -95,6 +96,7 @@ class Coordinator:
         self._grams = GramMemory(term.schema)
         self._reader = RoundReader(term.metadata)
         self._guard_check = GuardCheck(term, self._reader)
+        self._erasure_deadline = ErasureDeadline(term)
         self._precomputer = Precomputer(term, self._reader.metadata, self._create_job)
         self._round_servers = RoundServers()
         self._grams.wait_for_precomputation = self._precomputer.wait_for_pass
@@ -157,8 +159,13 @@ class Coordinator:
             if term.schema_version != state.open_round.schema_version <= state.published.version:
                 return  # This server is about to load the new schema.
             number, version = state.open_round.number, state.published.version
-            match decide_action(state, *self._measure_ages(state)).action:
+            open_seconds, published_seconds = self._measure_ages(state)
+            match decide_action(state, open_seconds, published_seconds).action:
                 case "close":
+                    if await self._erasure_deadline.delay_close(
+                        state, state_snapshot, open_seconds
+                    ):
+                        continue
                     ranges = transitions.list_close_ranges(state)
                     details = await reader.read_inputs(state_snapshot, ranges)
                     is_committed = state.committed_version == version

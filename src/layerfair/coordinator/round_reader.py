@@ -42,7 +42,7 @@ class RoundReader:
                 keys.build_range(keys.ADMISSIONS, round_number),
                 Range(keys.MEMBER_SETTINGS),  # The only other input of a close.
             ]
-        state, snapshot = await self._state_reader.read_state(*ranges)
+        state, snapshot = await self._state_reader.read_state(keys.ERASURE_COUNT, *ranges)
         self._input_ranges = set(ranges)
         # Before the commit, no publication is due, and every evaluation can cause a read.
         if state.committed_version == state.published.version:

@@ -1,12 +1,18 @@
 """The stored erasures of members."""
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from operator import not_
+from typing import Annotated
+
+from pydantic import Field
+from pydantic.json_schema import SkipJsonSchema
 
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
-from layerfair.rounds.records import list_records
+from layerfair.rounds.models import list_model_names, scope_key
+from layerfair.rounds.records import OpenRound, find_record, list_records
 
 ERASURE_RANGE = keys.build_range(keys.ERASURES)
 ERASED_HASH_RANGE = keys.build_range(keys.ERASED_HASHES)
@@ -21,10 +27,29 @@ class Erasure:
     finished_at: float | None = None
     pending_reasons: tuple[str, ...] = ()
     """What the coordinator last found it waiting for."""
+    open_round_numbers: Annotated[SkipJsonSchema[dict[str, int]], Field(exclude_if=not_)] = field(
+        default_factory=dict
+    )
+    """Each active model's when the erasure started, or was restored."""
 
     @property
     def key(self) -> str:
         return keys.build_key(keys.ERASURES, self.pseudonym)
+
+    def is_awaiting_model(self, model_name: str) -> bool:
+        prefix = format_pending_reason(model_name, "")
+        return any(reason.startswith(prefix) for reason in self.pending_reasons)
+
+
+def format_pending_reason(model_name: str, step: str) -> str:
+    return f"model {model_name!r} must {step}"
+
+
+def get_open_round_numbers(snapshot: Snapshot) -> dict[str, int]:
+    """Return those of the active models whose open round `snapshot` has."""
+    names = list_model_names(snapshot, includes_retired=False)
+    rounds = {n: find_record(snapshot, scope_key(n, keys.OPEN_ROUND), OpenRound) for n in names}
+    return {name: open_round.number for name, open_round in rounds.items() if open_round}
 
 
 def list_unfinished_erasures(snapshot: Snapshot) -> dict[str, Erasure]:
