@@ -167,9 +167,10 @@ class RankedAlliance(Alliance):
     [
         float,
         np.float32,
+        lambda auc: round(auc, 4),
         pytest.param(
             lambda auc: round(auc, 2),
-            marks=mark_known_issue("a rounded AUC does not show the number of fraud rows"),
+            marks=mark_known_issue("two decimals do not show the number of fraud rows"),
         ),
     ],
 )
@@ -220,23 +221,62 @@ def test_clear_falls_count_in_a_metric_that_most_members_omit(
     assert (decision.outcome, len(decision.harmed_member_ids)) == (expected_outcome, harmed_count)
 
 
-def count_wins_against_well_served_group(metric, small_score, other_score):
-    """A fifth of the members have eight fraud rows, and the release gives them 90 instead of 75."""
+@pytest.mark.parametrize(
+    "min_alert_count",
+    [0, pytest.param(1, marks=mark_known_issue("they look like members that compute no AUC"))],
+)
+@pytest.mark.parametrize(("order", "expected_outcome"), [(1, "won"), (-1, "lost")])
+def test_auc_decides_if_most_members_have_no_fraud_and_omit_it(
+    min_alert_count, order, expected_outcome
+):
+    """The model with the higher AUC raises one more false alert on every 100 rows."""
+
+    def summarize_model(index, is_better):
+        if index < 36:
+            accuracy = 1 - (min_alert_count + is_better) / 100
+            return summarize_evaluation(Evaluation(0.1, accuracy, 100))
+        metrics = {"auc": 0.83 if is_better else 0.8}
+        return summarize_evaluation(Evaluation(0.1, 0.98 - is_better / 100, 9000, metrics=metrics))
+
+    evaluations = {
+        f"m{i}": PairedEvaluation(*[summarize_model(i, True), summarize_model(i, False)][::order])
+        for i in range(60)
+    }
+    decision, _ = decide_candidate(
+        ReleaseState(),
+        evaluations,
+        list(evaluations),
+        age=9,
+        interval=10,
+        has_release=True,
+        active_count=60,
+    )
+    check_promise(decision.outcome == expected_outcome, decision)
+
+
+def count_wins_against_well_served_group(
+    metric, small_score, other_score, group_count=12, small_count=12
+):
+    """Of 60 members, `small_count` have eight fraud rows.
+
+    The release gives `group_count` of them 90 instead of 75, and the candidate `small_score`.
+    """
     win_count = 0
     for seed in range(20):
-        alliance = (RankedAlliance if metric == "auc" else Alliance)(seed, 60, 0.2, 0)
+        alliance = (RankedAlliance if metric == "auc" else Alliance)(seed, 60, small_count / 60, 0)
         alliance.fraud_counts[alliance.is_small] = 8
-        release = np.where(alliance.is_small, 0.9, 0.75)
+        is_in_group = alliance.is_small & (np.cumsum(alliance.is_small) <= group_count)
+        release = np.where(is_in_group, 0.9, 0.75)
         members = {
             key: MemberScore(score, score)
             for key, score in zip(alliance.member_ids, release.tolist(), strict=True)
         }
-        candidate = np.where(alliance.is_small, small_score, other_score)
+        candidate = np.where(is_in_group, small_score, other_score)
         win_count += alliance.decide_candidate(metric, candidate, release, members) == "won"
     return win_count
 
 
-@pytest.mark.parametrize("metric", ["auc", "balanced_accuracy", "accuracy"])
+@pytest.mark.parametrize("metric", METRICS)
 def test_common_fall_of_small_members_is_refused_although_none_is_clear_alone(metric):
     assert count_wins_against_well_served_group(metric, 0.65, 0.85) <= 1
 
@@ -246,10 +286,40 @@ def test_noise_of_small_members_does_not_count_as_a_common_fall(metric):
     assert count_wins_against_well_served_group(metric, 0.9, 0.85) == 20
 
 
-@mark_known_issue("the recalls of eight fraud rows are too noisy to show a common fall")
-def test_common_fall_of_the_recall_of_small_members_is_refused():
-    win_count = count_wins_against_well_served_group("recall_at_0.01", 0.65, 0.85)
+def test_common_fall_of_the_auc_of_six_small_members_is_refused():
+    assert count_wins_against_well_served_group("auc", 0.62, 0.83, 6, 6) <= 1
+
+
+@mark_known_issue("such falls and the other small members' gains together look like chance")
+def test_common_fall_of_the_recall_of_some_small_members_is_refused():
+    win_count = count_wins_against_well_served_group("recall_at_0.01", 0.65, 0.85, 12, 30)
     check_promise(win_count <= 1, win_count)
+
+
+@pytest.mark.parametrize(("falling_count", "expected_outcome"), [(3, "won"), (7, "lost")])
+def test_common_fall_of_small_members_needs_more_than_the_possible_liars(
+    falling_count, expected_outcome
+):
+    def summarize_recall(recall, fraud_count):
+        evaluation = Evaluation(0.1, 0.99, 100 * fraud_count, metrics={"recall_at_0.01": recall})
+        return replace(summarize_evaluation(evaluation), balanced_sample_count=4 * fraud_count)
+
+    rows = [(0.75, 1, 8)] * falling_count + [(0.85, 0.75, 300)] * (60 - falling_count)
+    evaluations = {
+        f"m{i}": PairedEvaluation(*(summarize_recall(recall, count) for recall in recalls))
+        for i, (*recalls, count) in enumerate(rows)
+    }
+    decision, _ = decide_candidate(
+        ReleaseState(),
+        evaluations,
+        list(evaluations),
+        age=9,
+        interval=10,
+        has_release=True,
+        active_count=60,
+        primary_metric="recall_at_0.01",
+    )
+    assert decision.outcome == expected_outcome
 
 
 @pytest.mark.parametrize("convert_recall", [float, np.float32])

@@ -8,6 +8,7 @@ import math
 import statistics
 from collections.abc import Collection, Sequence
 from fractions import Fraction
+from itertools import product
 
 import numpy as np
 
@@ -29,16 +30,17 @@ def infer_balanced_sample_count(sample_count: int, aucs: Collection[float]) -> i
     a plausible share. Every even `sample_count` allows quarters, so those show least.
     """
     min_share = _MIN_RARE_SHARE if any(auc % 0.25 for auc in aucs) else PRESUMED_RARE_SHARE
-    for rare_count in range(1, min(2, sample_count // 2) + 1):
+    # All are rounded alike, but trailing zeros make some look shorter.
+    max_error = min(map(_estimate_rounding_error, aucs))
+    # Most models have no ties. Their multiples are twice as far apart, and survive more rounding.
+    for rare_count, tie_factor in product(range(1, min(2, sample_count // 2) + 1), (1, 2)):
         other_count = sample_count - rare_count
-        denominator = 2 * rare_count * other_count
-        errors = {auc: abs(auc - round(auc * denominator) / denominator) for auc in aucs}
-        if any(error > _estimate_rounding_error(auc) for auc, error in errors.items()):
+        denominator = tie_factor * rare_count * other_count
+        error = max(abs(auc - round(auc * denominator) / denominator) for auc in aucs)
+        if error > max_error + _FLOAT64_ERROR:
             continue
-        coincidence = math.prod(
-            min(1.0, 2 * denominator * _estimate_rounding_error(auc)) for auc in errors
-        )
-        is_exact = max(errors.values()) <= _FLOAT64_ERROR
+        coincidence = min(1.0, 2 * denominator * max_error) ** len(set(aucs))
+        is_exact = error <= _FLOAT64_ERROR
         if coincidence <= _MAX_COINCIDENCE or (is_exact and rare_count >= min_share * sample_count):
             return count_balanced_samples([[other_count, 0], [0, rare_count]])
     return None

@@ -132,6 +132,13 @@ def list_compared_metrics(primary_metric: Metric) -> list[Metric]:
     return [*list_preferred_metrics(primary_metric), "loss"]
 
 
+def _may_have_one_class(pair: PairedEvaluation) -> bool:
+    """Without other scores, only an accuracy of 1 suggests that the rare class is missing."""
+    if pair.candidate.balanced_sample_count is not None or pair.candidate.named_scores:
+        return pair.candidate.balanced_sample_count == 0
+    return 1 in (pair.candidate.accuracy, (pair.release or pair.candidate).accuracy)
+
+
 def list_score_pairs(
     evaluations: Mapping[str, PairedEvaluation], quorum: int, primary_metric: Metric
 ) -> list[ScorePairs]:
@@ -139,7 +146,7 @@ def list_score_pairs(
 
     Without a release, the candidate is paired with itself.
     """
-    one_class_count = sum(p.candidate.balanced_sample_count == 0 for p in evaluations.values())
+    one_class_count = sum(map(_may_have_one_class, evaluations.values()))
     min_count = count_required_members(len(evaluations), one_class_count, quorum)
     metrics = list_compared_metrics(primary_metric)
     all_pairs = (collect_score_pairs(evaluations, metric) for metric in metrics)

@@ -9,7 +9,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
-from layerfair.aggregation.fall_counts import has_many_falls
+from layerfair.aggregation.fall_counts import has_group_fallen
 from layerfair.aggregation.initial_version import is_worse_than_initial
 from layerfair.aggregation.member_harm import (
     add_clear_falls,
@@ -416,7 +416,7 @@ def _check_harm(
             return _Result(False, f"its {_name_metric(pairs)} {reason}"), state
         harmed_ids.update(pairs.member_ids)
     if len(falling_ids) > outlier_limit or any(
-        has_many_falls(*group, outlier_limit) for group in levelled
+        has_group_fallen(*group, outlier_limit) for group in levelled
     ):
         return _Result(False, "it is clearly worse for too many members"), state
     if harmed_ids and _CLIPPED_LOSS_NOTE not in win.reason:
