@@ -165,7 +165,7 @@ def test_responses_of_every_route_match_the_description(cluster):
         "PATCH", "/v1/admin/settings?request_id=a", {"paused": True, "release_interval": 1}
     )
     model = member.fetch_model()
-    summary = {"base_version": 0, "member_ids": ["absent"]}
+    summary = {"base_version": 0, "member_ids": [other.member_id]}
     result = json.dumps(
         {"summary": summary, "digest": model.digest, "revocation_token": 0}
     ).encode()

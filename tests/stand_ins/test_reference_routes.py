@@ -164,6 +164,21 @@ def test_malformed_results_are_refused_and_change_no_round(cluster):
     wait_until(lambda: not list(directory.rglob("stand_in-*")))
 
 
+def test_result_lists_only_enrolled_members_and_each_once(cluster):
+    member, admin = connect_members(cluster)[0], RawApi(cluster.admin_kit)
+    model = member.complete_round()
+    content = safetensors.numpy.save(model.create_delta())
+    for member_ids, cause in ((["unknown"], "'unknown'"), (2 * [member.member_id], "twice")):
+        responses = [
+            put_result(admin, model, **{f"{kind}_member_ids": member_ids})
+            for kind in ("similar", "failed", "diverged")
+        ]
+        for response in (*responses, put_result(admin, model, member_ids, content)):
+            assert response.status == 422
+            assert cause in response.json["detail"]
+    assert admin.wait_for_report(member.complete_round().version)["similar_member_ids"] == []
+
+
 def test_targets_of_an_earlier_release_are_stored_while_rounds_are_published(cluster):
     member, admin = connect_members(cluster)[0], RawApi(cluster.admin_kit)
     release_next_version(member, admin)

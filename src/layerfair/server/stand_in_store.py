@@ -157,7 +157,10 @@ async def store_result(context: ModelContext, result: StandInResult, content: by
         )
     metadata, version = context.metadata, result.summary.base_version
     key, version_key = (keys.build_key(p, version) for p in (keys.STAND_IN_RESULTS, keys.VERSIONS))
-    snapshot = await metadata.read(key, version_key, keys.PUBLISHED, keys.STAND_IN_REVOCATION)
+    members = keys.build_range(keys.MEMBERS, keys_only=True)
+    snapshot = await metadata.read(
+        key, version_key, keys.PUBLISHED, keys.STAND_IN_REVOCATION, members
+    )
     if snapshot.get(key):
         return
     retained = find_record(snapshot, version_key, RetainedVersion)
@@ -168,6 +171,7 @@ async def store_result(context: ModelContext, result: StandInResult, content: by
         raise RequestError("conflict", "a member was revoked since the task; get a new task")
     if lineage.schema_version != context.schema_version:
         raise UnavailableError("the model is being replaced")
+    _check_member_ids(result, {keys.parse_last_part(e.key) for e in snapshot.list(keys.MEMBERS)})
     revisions = {key: 0, keys.STAND_IN_REVOCATION: result.revocation_token}
     if content:
         is_stored = await _store_row(context, result, content, key, revisions)
@@ -176,6 +180,22 @@ async def store_result(context: ModelContext, result: StandInResult, content: by
         is_stored = await metadata.commit(Transaction(revisions, puts)) is not None
     if not is_stored and not (await metadata.read(key)).get(key):
         raise UnavailableError("a member was revoked, or storing the row took too long")
+
+
+def _check_member_ids(result: StandInResult, enrolled_ids: set[str]) -> None:
+    """Reports repeat these IDs, and each one in the summary adds to the stand-in's weight."""
+    for name, member_ids in (
+        ("summary.member_ids", result.summary.member_ids),
+        ("similar_member_ids", result.similar_member_ids),
+        ("failed_member_ids", result.failed_member_ids),
+        ("diverged_member_ids", result.diverged_member_ids),
+    ):
+        if unknown_ids := set(member_ids) - enrolled_ids:
+            raise InvalidUpdateError(
+                f"{name} lists {min(unknown_ids)!r:.80}, which is not a member of the model"
+            )
+        if len(set(member_ids)) < len(member_ids):
+            raise InvalidUpdateError(f"{name} lists a member twice")
 
 
 async def _store_row(

@@ -114,10 +114,8 @@ async def _serve_tasks(
             raise
         except Exception as error:  # Another attempt on this version would fail in the same way.
             logger.error("version %d gets no stand-in: %r", published.version, error)
-            summary, failed_ids = (
-                StandInSummary(published.version, ()),
-                task.request.overdue_weights,
-            )
+            summary = StandInSummary(published.version, ())
+            failed_ids = sorted(task.request.overdue_weights.keys() & task.reference_ids.keys())
             result = StandInResult(summary, task.digest, task.revocation_token, (), (*failed_ids,))
             await asyncio.to_thread(store.store_result, result, b"")
 
