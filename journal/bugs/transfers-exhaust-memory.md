@@ -32,4 +32,4 @@ Every request succeeded at its first attempt.
 | Uploads of 3.2 MB | 2-8 s | 1.96 GB | 637 finished in 45 s, at a rising rate, when the run was stopped. Beside a stand-in worker, they had not all finished after 130 s. |
 | A partial download, and then an upload of 4.3 MB | 1 s | Not recorded | **Almost no upload finished in 165 s, while 20,058 were refused.** |
 
-In the second run the HTTP worker used a whole core. The probable cause of the third is that each refused upload still costs a TLS handshake and the bytes already sent. A longer `Retry-After` is the next thing to try.
+In the second run the HTTP worker used a whole core. The third has [two causes, which are fixed](retries-starve-uploads.md).

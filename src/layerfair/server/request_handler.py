@@ -9,8 +9,11 @@ from aiohttp.http_exceptions import LineTooLong
 from aiohttp.streams import EMPTY_PAYLOAD
 
 from layerfair.server.api.problems import create_problem
+from layerfair.server.api.transfer_memory import IS_TRANSFER_REFUSED
 from layerfair.tls.acceptor import HEADER_TIMEOUT_SECONDS, MAX_HEADER_BYTES
 
+# Closing with unread bytes sends a reset, which can discard a response that is not yet read.
+_CLOSE_DELAY_SECONDS = 0.5
 _MALFORMED_CAUSES = "too many fields or invalid syntax, such as a carriage return in a credential"
 
 
@@ -71,4 +74,13 @@ class ApiRequestHandler(web.RequestHandler):
     ) -> tuple[web.StreamResponse, bool]:
         if isinstance(resp, web.HTTPExpectationFailed):  # It is raised before the middlewares.
             resp = create_problem("invalid_request", "the only supported Expect is 100-continue")
-        return await super().finish_response(request, resp, start_time)
+        if not request.get(IS_TRANSFER_REFUSED) or request.content.is_eof():
+            return await super().finish_response(request, resp, start_time)
+        # aiohttp would read the rest of the body, and retries would starve the admitted uploads.
+        resp.force_close()
+        await super().finish_response(request, resp, start_time)
+        if self.transport:
+            self.transport.pause_reading()
+            await asyncio.sleep(_CLOSE_DELAY_SECONDS)
+            self._abort_connection()
+        return resp, True

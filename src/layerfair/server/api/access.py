@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from contextlib import AbstractContextManager
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -26,7 +27,7 @@ from layerfair.server.api.final_seal import is_signed_backup_request
 from layerfair.server.api.large_bodies import send_if_large
 from layerfair.server.api.member_limits import MemberLimiter
 from layerfair.server.api.request_slot import SLOT, RequestSlot
-from layerfair.server.api.transfer_memory import TRANSFER_MEMORY
+from layerfair.server.api.transfer_memory import IS_TRANSFER_REFUSED, TRANSFER_MEMORY
 from layerfair.server.node import NODE
 from layerfair.tls.acceptor import is_authenticated, mark_authenticated
 
@@ -145,10 +146,18 @@ async def _abort_response_when_revoked(request: web.Request, credential_hash: st
         request.transport.abort()
 
 
-def reserve_transfer(request: web.Request, body_size: int) -> AbstractContextManager[None]:
+@contextmanager
+def reserve_transfer(request: web.Request, body_size: int) -> Iterator[None]:
     """The operator's requests are never refused, so that an overload can be inspected."""
-    is_member = request[CALLER].member_id is not None
-    return request.app[TRANSFER_MEMORY].reserve_buffers(body_size, is_member)
+    with ExitStack() as stack:
+        if request[CALLER].member_id is not None:
+            memory = request[SLOT].transfer_memory = request.app[TRANSFER_MEMORY]
+            try:
+                stack.enter_context(memory.reserve_buffers(body_size))
+            except UnavailableError:
+                request[IS_TRANSFER_REFUSED] = True
+                raise
+        yield
 
 
 def parse_authorization(request: web.Request) -> tuple[str, str]:

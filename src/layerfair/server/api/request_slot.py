@@ -1,4 +1,4 @@
-"""Hold a request's concurrency slot, and give it up while idle if another request needs it."""
+"""Hold a request's concurrency slot. An idle request ends if another needs its slot or memory."""
 
 import asyncio
 import time
@@ -11,10 +11,13 @@ from aiohttp import web
 from layerfair._support.concurrency import get_seconds_until_tick
 from layerfair._support.sockets import count_transferred_bytes, reset_connection
 from layerfair.server.api.member_limits import MemberLimiter, SlotPool
+from layerfair.server.api.transfer_memory import TransferMemory
 
 _KEY_DIGITS = 10
 # Below the 4 s after which a client abandons a download.
 _MIN_IDLE_SECONDS = 3.0
+# Longer, because another member's refusal does not show that the client has abandoned a transfer.
+_MAX_IDLE_RESERVATION_SECONDS = 10.0
 _CHECK_SECONDS = 0.5
 
 
@@ -31,6 +34,8 @@ class RequestSlot:
         self._timer: asyncio.TimerHandle | None = None
         self._active_at = 0.0
         self._byte_count = 0
+        self.transfer_memory: TransferMemory | None = None
+        """Set if the request has a reservation, which it also gives up while idle."""
 
     async def __aenter__(self) -> Self:
         self._limiter.take_token(self._key)
@@ -62,6 +67,9 @@ class RequestSlot:
         self._offset = self._timer = None
 
     def _should_yield(self) -> bool:
+        memory = self.transfer_memory
+        if memory and memory.refused_at - self._active_at >= _MAX_IDLE_RESERVATION_SECONDS:
+            return True
         is_idle = time.monotonic() - self._active_at >= _MIN_IDLE_SECONDS
         return is_idle and self._limiter.is_contended(self._key, self._pool)
 
@@ -70,9 +78,17 @@ class RequestSlot:
         self._timer = asyncio.get_running_loop().call_later(delay, self._check_transfer)
 
     def _check_transfer(self) -> None:
-        """A transfer is idle while it waits for the client, and no byte moves."""
-        if (transport := self._protocol.transport) is None or transport.is_closing():
+        if (transport := self._protocol.transport) is None:
             return
+        if not transport.is_closing():  # A TLS shutdown can wait for a client that does not read.
+            self._record_activity(transport)
+        if self._should_yield():
+            reset_connection(transport)
+        else:
+            self._schedule_check()
+
+    def _record_activity(self, transport: asyncio.Transport) -> None:
+        """A transfer is idle while it waits for the client, and no byte moves."""
         byte_count = count_transferred_bytes(transport.get_extra_info("socket"))
         # Reading is paused while the handler lags behind the client.
         is_awaiting_body = not self._body.is_eof() and transport.is_reading()
@@ -80,10 +96,6 @@ class RequestSlot:
             is_awaiting_body or self._protocol.writing_paused
         ):
             self._byte_count, self._active_at = byte_count, time.monotonic()
-        if self._should_yield():
-            reset_connection(transport)
-        else:
-            self._schedule_check()
 
 
 SLOT = web.RequestKey("slot", RequestSlot)

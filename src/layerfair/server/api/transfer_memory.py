@@ -1,5 +1,7 @@
 """Refuse members' transfers whose buffers would exhaust the server's memory. Clients retry."""
 
+import math
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -24,12 +26,15 @@ class TransferMemory:
     def __post_init__(self) -> None:
         self._limit_bytes = _MEMORY_SHARE * get_usable_memory_bytes() / self.worker_count
         self._reserved_bytes = 0
+        self.refused_at = -math.inf
+        """The monotonic time of the latest refusal."""
 
     @contextmanager
-    def reserve_buffers(self, body_size: int, is_member: bool) -> Iterator[None]:
-        """Raise UnavailableError if a member's body does not fit. A lone transfer always does."""
-        byte_count = min(body_size, _BUFFER_BYTES) if is_member else 0
+    def reserve_buffers(self, body_size: int) -> Iterator[None]:
+        """Raise UnavailableError if the body does not fit. A lone transfer always does."""
+        byte_count = min(body_size, _BUFFER_BYTES)
         if byte_count and 0 < self._reserved_bytes > self._limit_bytes - byte_count:
+            self.refused_at = time.monotonic()
             raise UnavailableError(
                 "this server has no memory for another transfer; retry, or use another server"
             )
@@ -41,3 +46,4 @@ class TransferMemory:
 
 
 TRANSFER_MEMORY = web.AppKey("transfer_memory", TransferMemory)
+IS_TRANSFER_REFUSED = web.RequestKey("is_transfer_refused", bool)

@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler
 from layerfair._support.concurrency import PrioritySemaphore
 from layerfair.errors import RequestError
 from layerfair.protocol.evaluation import SAVED_HEADER
+from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.uploads import OFFSET_HEADER, PREFIX_DIGEST_HEADER
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import record_evaluation
@@ -76,8 +77,14 @@ def _get_upload_path(request: web.Request, upload_id: str) -> Path:
 
 @routes.put(_UPDATE_PATH, name="confirming-update")
 async def put_update(request: web.Request) -> web.Response:
-    context, submission = get_model_context(request), _parse_submission(request)
-    member_id, extent = submission.base.member_id, _parse_extent(request)
+    submission, extent = _parse_submission(request), _parse_extent(request)
+    # The body is buffered during the first read already, and a refusal should cost no read.
+    with reserve_transfer(request, extent.total_size):
+        return web.json_response(vars(await _receive_update(request, submission, extent)))
+
+
+async def _receive_update(request: web.Request, submission: Submission, extent: Extent) -> Receipt:
+    context, member_id = get_model_context(request), submission.base.member_id
     upload_id, directory = request.headers.get("Layerfair-Upload-Id"), context.node.scratch.uploads
     path = None if upload_id is None else _get_upload_path(request, upload_id)
 
@@ -97,25 +104,22 @@ async def put_update(request: web.Request) -> web.Response:
     if outcome is None:
         await ensure_disk_space(context.node, size)
 
-    with reserve_transfer(request, size):
-        async with open_spool(directory, path, request.content, extent) as spool:
-            spool.connection = request.get_extra_info("socket")
-            file = await open_update_file(context.schema, spool)
-            stream = UpdateStream(submission, spool, file, request.app[INGEST_SLOTS])
-            if outcome is None:
-                receipt = await ingest_update(
-                    context, submission, snapshot, spool, stream, extent.offset > 0
-                )
-            else:
-                digest = await stream.process_batches(context)
-                # Receiving the body may have taken minutes, in which the receipt can have changed.
-                outcome = (
-                    await context.lookup.find_outcome(member_id, submission.update_id) or outcome
-                )
-                receipt = match_duplicate(outcome, digest)
-            if path:
-                record_finished_upload(context.node.scratch, path, submission.update_id)
-    return web.json_response(vars(receipt))
+    async with open_spool(directory, path, request.content, extent) as spool:
+        spool.connection = request.get_extra_info("socket")
+        file = await open_update_file(context.schema, spool)
+        stream = UpdateStream(submission, spool, file, request.app[INGEST_SLOTS])
+        if outcome is None:
+            receipt = await ingest_update(
+                context, submission, snapshot, spool, stream, extent.offset > 0
+            )
+        else:
+            digest = await stream.process_batches(context)
+            # Receiving the body may have taken minutes, in which the receipt can have changed.
+            outcome = await context.lookup.find_outcome(member_id, submission.update_id) or outcome
+            receipt = match_duplicate(outcome, digest)
+        if path:
+            record_finished_upload(context.node.scratch, path, submission.update_id)
+    return receipt
 
 
 @web.middleware
