@@ -21,6 +21,10 @@ file, but [writing keys back through Raft](key-repair.md) repairs no page. Only 
 **Checkpoint.** Every 5 s, a server stores etcd's small buckets, with the applied index and the members, and the revision of the last row. All are of one transaction.
 With the retained file's rows up to that revision, they are the database at that index.
 
+**Compaction.** If that file has [compacted the checkpoint's rows](bugs/compaction-prevents-rebuild.md), the server finds a later pair of index and revision in its own log.
+
+**Purge.** The supervisor deletes old segments and `.snap` files in place of etcd, and [only after a confirmed barrier](bugs/purged-log-prevents-rebuild.md).
+
 **Log.** The server joins its own log with its peers', backward from its last entry. Logs that share an entry's term and index are equal up to it, so no commit index is needed.
 It writes one new segment, with its own term and vote, and one rename commits the new files. The rules for old disks see the same last entry.
 A log whose end is damaged is not rewritten before the disk's check has seen that.
@@ -50,6 +54,7 @@ rewritten the damaged page before the snapshot, and the keys need their repair.
 ## Cost
 
 - One synced write of a few kB every 5 s, and five `.snap` files instead of two.
+- One confirmed barrier before each purge, and up to 1 GB of log on a server whose requests are not confirmed.
 - One barrier, and one walk of a peer's file, before a damaged server stops and again before it rejoins.
 - The rebuild holds the earlier file's rows and the log in memory, and restarts etcd.
 
@@ -57,7 +62,7 @@ rewritten the damaged page before the snapshot, and the keys need their repair.
 
 The servers keep their files, and answer 503, if no server has both of these:
 
-- A peer's log that reaches back to its own. etcd keeps at least the last 64 MB. A peer of 0.5.0 supplies none.
-- A checkpoint after its earlier file's last compaction. The periodic compaction is a minute behind. One at the quota, or one that a server applies as it catches up, is not.
-
-Each has a test that is expected to fail, in `test_database_rebuild.py`.
+- A peer's log that reaches back to its own. The peers keep every entry since the last confirmed request, up to 1 GB. So a server that has confirmed that request qualifies.
+  One that was absent for longer may not, and is needed only if a majority of the databases is damaged or lost. A peer of 0.5.0 supplies no log.
+- A known index for a revision that its earlier file has not compacted. That is missing only if the file was compacted after its last checkpoint, and either every write since the compacted
+  revision has an equal request in the log, or the members changed both before and after those writes. The first has a test that is expected to fail, in `test_database_rebuild.py`.

@@ -17,6 +17,7 @@ from support.metadata_cluster import (
     POSTPONE_COMPARISONS,
     connect,
     connect_to_member,
+    create_snapshots,
     fetch_report,
     prepare_snapshot,
     read_value,
@@ -34,13 +35,18 @@ from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
 from layerfair.supervisor.etcd_cluster import POSITIONS_PREFIX
-from layerfair.supervisor.etcd_process import get_database_path, list_snapshot_paths
+from layerfair.supervisor.etcd_process import (
+    get_database_path,
+    get_etcd_directory,
+    list_snapshot_paths,
+)
 from layerfair.supervisor.key_repair import (
     KeyChange,
     apply_changes,
     get_retained_database_path,
 )
 from layerfair.supervisor.peers import Peers
+from layerfair.supervisor.raft_log import list_segments
 from layerfair.supervisor.scrub import RECHECK_SECONDS
 from layerfair.supervisor.stored_entries import scan_entries
 
@@ -59,6 +65,15 @@ async def wait_for_file(config, *arguments):
         await asyncio.sleep(0.05)
     return await wait_until_rebuildable(config, *arguments)
 service.wait_until_rebuildable = wait_for_file
+"""
+SUSPEND_CHECKPOINTS = """
+from layerfair.supervisor import log_purge, scrub, service
+log_purge.PURGE_INTERVAL_SECONDS = service.PURGE_INTERVAL_SECONDS = 1
+save_checkpoint = scrub.save_checkpoint
+def save_unless_suspended(config, *arguments):
+    if not (config.directory / "suspend").exists():
+        save_checkpoint(config, *arguments)
+scrub.save_checkpoint = service.save_checkpoint = save_unless_suspended
 """
 
 
@@ -440,6 +455,42 @@ async def test_entry_that_the_intact_database_lacks_survives_a_damaged_leader(
     await wait_for_reports(servers, database_state="verified", is_database_malformed=False)
     assert [await read_value(server, "invoice") for server in servers] == [b"later value"] * 3
     assert list_discarded(servers) == [damaged, lagging]
+
+
+def list_log_segments(server):
+    return list_segments(get_etcd_directory(server.config))
+
+
+async def test_rebuild_follows_a_late_compaction_and_a_long_unconfirmed_log(start_metadata_cluster):
+    damaged, intact, copy = servers = (await start_metadata_cluster(3)).servers
+    for server in servers:
+        server.kill()
+        server.command[1:2] = ["-c", SUSPEND_CHECKPOINTS + POSTPONE_COMPARISONS]
+    await start_servers(servers)
+    await wait_for_reports(servers, database_state="verified")
+    (intact.config.directory / "suspend").touch()  # As in the seconds until its next checkpoint.
+    await write_value(intact, ORIGINAL_VALUE, "receipt")
+    async with connect_to_member(intact) as member:
+        entry = (await retry_until(lambda: member.read("version"))).get("version")
+        transaction = Transaction({"version": entry.revision}, {"version": b"later value"})
+        body = {"revision": await member.commit(transaction), "physical": True}
+        await member.gateway.call("kv/compaction", body, 60)
+    intact.kill()
+    await transfer_leadership(damaged, copy)
+    os.kill(copy.pid, signal.SIGSTOP)  # It confirms no request, like an unverified copy.
+    async with connect_to_member(damaged) as member:
+        while len(list_log_segments(damaged)) < 3:
+            with suppress(UnavailableError):
+                await member.commit(Transaction({"version": 1}, {"padding": bytes(10**6)}))
+    await create_snapshots([damaged, copy])
+    for server in (damaged, copy):
+        server.kill()
+        change_receipt_revision(server)
+    for server in servers:
+        server.start()
+    await wait_for_log(intact, "rebuilt this one")
+    await assert_database_is_rebuilt(servers)
+    assert list_discarded(servers) == [damaged, copy]
 
 
 def clear_receipt_page(server):

@@ -28,6 +28,7 @@ from layerfair.supervisor.raft_log import (
     METADATA_RECORD,
     SNAPSHOT_RECORD,
     STATE_RECORD,
+    _encode_varint,
     encode_integers,
     encode_segment,
     read_log_extent,
@@ -194,6 +195,7 @@ async def test_log_continues_after_a_snapshot_that_etcd_has_ignored():
     [
         "no_peer",
         "other_terms",
+        "deleted_segment",
         "no_snapshot_file",
         "uncommitted_snapshot",
         "no_checkpoint",
@@ -222,7 +224,11 @@ async def test_files_stay_if_a_part_is_missing(tmp_path, case):
     elif case == "retained_replaced":
         write_file(tmp_path / "other", EARLIER_BUCKETS)
         (tmp_path / "other").replace(retained_path)
-    peers = {"no_peer": LogPeers(), "other_terms": LogPeers(HEADER + list_entries(2, 1, 130))}
+    peers = {
+        "no_peer": LogPeers(),
+        "other_terms": LogPeers(HEADER + list_entries(2, 1, 130)),
+        "deleted_segment": LogPeers(COMMITTED_LOG[100:]),
+    }
     files = read_member_files(config)
     assert not await rebuild_database(config, peers.get(case, PEERS), allows_placeholder=False)
     assert read_member_files(config) == files
@@ -307,14 +313,108 @@ async def test_compaction_up_to_the_checkpoint_permits_a_rebuild(tmp_path):
     assert await rebuild_after_compaction(tmp_path, CHECKPOINT_INDEX)
 
 
-@mark_known_issue("the compaction may have deleted entries that were live at the checkpoint")
-async def test_compaction_after_the_checkpoint_permits_a_rebuild(tmp_path):
-    is_rebuilt = await rebuild_after_compaction(tmp_path, CHECKPOINT_INDEX + 1)
-    check_promise(is_rebuilt, "the earlier file is intact, and is not used")
+def encode_field(number, content):
+    return _encode_varint(number << 3 | 2) + _encode_varint(len(content)) + content
 
 
-@mark_known_issue("etcd deletes old segments, and only the log has the skipped entries")
-async def test_rebuild_needs_no_deleted_segment(tmp_path):
-    config, peers = receive_snapshot(create_member(tmp_path)), LogPeers(COMMITTED_LOG[100:])
-    is_rebuilt = await rebuild_database(config, peers, allows_placeholder=False)
-    check_promise(is_rebuilt, "the earlier file is intact, and is not used")
+def encode_request(field_number, content):
+    """Return the fields of an entry after its index: etcd's InternalRaftRequest with a header."""
+    return encode_field(4, encode_field(field_number, content) + encode_field(100, b""))
+
+
+def encode_put(revision):
+    """The put is in a nested transaction, as in a group of commits."""
+    put = encode_field(2, encode_field(1, b"key-%03d" % revision) + encode_field(2, bytes(100)))
+    return encode_request(6, encode_field(2, encode_field(4, encode_field(2, put))))
+
+
+DELETION = encode_request(5, encode_field(1, b"key-00") + encode_field(2, b"key-01"))
+COMPACTION = encode_request(7, encode_integers(81))
+ALARM, ALARM_END = (encode_request(10, encode_integers(action, 9, 1)) for action in (1, 2))
+MEMBERSHIP_CHANGE = encode_integers(1)
+PUT_81, PUT_82 = encode_put(81), encode_put(82)
+
+
+async def rebuild_after_requests(directory, requests, revisions, has_deletion=False):
+    """The requests follow the checkpoint, and the replaced file has compacted revision 81."""
+    log = list(COMMITTED_LOG)
+    for offset, request in enumerate(requests, CHECKPOINT_INDEX):
+        log[offset] = ENTRY_RECORD, log[offset][1] + request
+    config = create_member(directory, [*HEADER, *log[:90], *LOCAL_LOG[len(HEADER) + 95 :]])
+    receive_snapshot(config)
+    index, compaction = SNAPSHOT_INDEX.to_bytes(8), encode_revision(81)
+    later = create_buckets(revisions, consistent_index=index, scheduledCompactRev=compaction)
+    later[b"members"] = {b"2": b"server-2"}
+    if has_deletion:
+        later[b"key"][encode_revision(82) + b"t"] = b"\x0a\x07key-005"
+    write_file(get_retained_database_path(config), later)
+    if not await rebuild_database(config, LogPeers(HEADER + log), allows_placeholder=False):
+        return None
+    buckets = read_buckets(get_database_path(config))
+    assert buckets[b"meta"][b"scheduledCompactRev"] == compaction
+    assert buckets[b"key"].items() <= later[b"key"].items()
+    return buckets
+
+
+@pytest.mark.parametrize(
+    ("requests", "last_revision", "expected_index", "expected_revision"),
+    [
+        pytest.param([b"", PUT_81, COMPACTION], 81, 82, 81, id="last_put"),
+        pytest.param([PUT_81, COMPACTION, b"", PUT_82], 82, 84, 82, id="later_put"),
+        pytest.param([PUT_81, COMPACTION, PUT_82], 81, 81, 81, id="unapplied_put"),
+        pytest.param([PUT_81, PUT_82, PUT_82, COMPACTION], 82, 81, 81, id="repeated_last_put"),
+        pytest.param([PUT_81, PUT_81, COMPACTION, COMPACTION], 81, 83, 81, id="repeated_put"),
+        pytest.param([PUT_81, PUT_81, COMPACTION, PUT_82, PUT_82], 82, 83, 81, id="repeated_puts"),
+        pytest.param([DELETION, COMPACTION], 80, 82, 80, id="compacted_deletion"),
+    ],
+)
+async def test_compaction_after_the_checkpoint_permits_a_rebuild(
+    tmp_path, requests, last_revision, expected_index, expected_revision
+):
+    buckets = await rebuild_after_requests(tmp_path, requests, range(20, last_revision + 1))
+    assert buckets[b"meta"][b"consistent_index"] == expected_index.to_bytes(8)
+    assert buckets[b"key"] == create_buckets(range(20, expected_revision + 1))[b"key"]
+
+
+async def test_deletion_of_a_prefix_identifies_its_entry(tmp_path):
+    requests = [PUT_81, PUT_81, DELETION, COMPACTION]
+    buckets = await rebuild_after_requests(tmp_path, requests, range(1, 82), has_deletion=True)
+    assert buckets[b"meta"][b"consistent_index"] == (83).to_bytes(8)
+    assert max(buckets[b"key"]) == encode_revision(82) + b"t"
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        [],
+        [PUT_81, PUT_81, PUT_82, PUT_82],
+        [MEMBERSHIP_CHANGE, PUT_81, PUT_82, COMPACTION, MEMBERSHIP_CHANGE],
+    ],
+)
+async def test_ambiguous_index_permits_no_rebuild(tmp_path, requests):
+    assert await rebuild_after_requests(tmp_path, requests, range(20, 83)) is None
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "expected_members", "has_alarm"),
+    [
+        ([ALARM], [ALARM_END], [b"2"], True),
+        ([ALARM, ALARM_END], [ALARM], [b"2"], False),
+        ([MEMBERSHIP_CHANGE], [], [b"2"], False),
+        ([], [MEMBERSHIP_CHANGE], [b"1"], False),
+    ],
+)
+async def test_members_and_alarms_are_those_of_the_selected_entry(
+    tmp_path, before, after, expected_members, has_alarm
+):
+    requests = [DELETION, *before, COMPACTION, *after]
+    buckets = await rebuild_after_requests(tmp_path, requests, range(20, 81))
+    assert list(buckets[b"members"]) == expected_members
+    assert list(buckets[b"alarm"]) == [encode_integers(9, 1)] * has_alarm
+
+
+@mark_known_issue("either of two equal requests may have written each revision")
+async def test_rebuild_needs_no_unique_write_after_a_compaction(tmp_path):
+    requests = [PUT_81, PUT_81, PUT_82, COMPACTION, PUT_82]
+    buckets = await rebuild_after_requests(tmp_path, requests, range(20, 83))
+    check_promise(buckets is not None, "the earlier file is intact, and is not used")

@@ -1,7 +1,8 @@
 """Records a recent state of the retained database file, from which etcd could replay its log.
 
 That file alone does not show which entries it has applied: when a snapshot replaces it, etcd
-writes the snapshot's index to it. Its rows up to an earlier revision stay valid.
+writes the snapshot's index to it. Its rows up to an earlier revision stay valid, unless it has
+compacted them.
 """
 
 from contextlib import suppress
@@ -17,10 +18,12 @@ from layerfair.supervisor.bolt_file import Buckets, Rows, read_buckets
 from layerfair.supervisor.content_digest import ContentDigest
 from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.key_repair import get_retained_database_path
+from layerfair.supervisor.log_history import LogHistory, get_entry_id
+from layerfair.supervisor.log_requests import apply_alarms, find_revisions, is_membership_change
 from layerfair.supervisor.stores import read_database_inode
 
 CHECKPOINT_INTERVAL_SECONDS = 5.0
-"""etcd compacts only revisions that are a minute old, so the rows of a checkpoint survive."""
+"""etcd compacts only revisions that are a minute old, so a checkpoint's rows usually survive."""
 
 
 class Checkpoint(BaseModel):
@@ -73,25 +76,59 @@ def save_checkpoint(
                 replace_file(_get_checkpoint_path(config), content)
 
 
-def read_retained_rows(config: ServerConfig, checkpoint: Checkpoint) -> Rows | None:
-    """Return the rows of the checkpoint, if a snapshot has replaced its file and that is intact."""
+def read_retained_state(
+    config: ServerConfig, checkpoint: Checkpoint, history: LogHistory
+) -> Buckets | None:
+    """Return a state to replay from, if the checkpoint's file was replaced and is intact."""
     path = get_retained_database_path(config)
     with suppress(FileNotFoundError):
-        if get_database_path(config).stat().st_ino != path.stat().st_ino == checkpoint.inode:
-            return select_rows(checkpoint.decode_buckets(), read_buckets(path))
+        is_replaced = get_database_path(config).stat().st_ino != (inode := path.stat().st_ino)
+        if is_replaced and inode == checkpoint.inode and (later := read_buckets(path)):
+            return _select_state(checkpoint.decode_buckets(), later, history)
     return None
 
 
-def select_rows(earlier: Buckets, later: Buckets) -> Rows | None:
-    """Return None if `later` is behind `earlier`, or has compacted some of its live entries."""
-    if not later:
-        return None
-    last_key, rows = max(earlier[b"key"], default=b""), later[b"key"]
-    # The first 8 bytes of a row's key are the revision of its transaction.
-    earlier_compaction, later_compaction = (
-        buckets[b"meta"].get(b"scheduledCompactRev", b"")[:8] for buckets in (earlier, later)
-    )
-    has_last_row = last_key in rows or last_key[:8] <= earlier_compaction
-    if not has_last_row or later_compaction > max(last_key[:8], earlier_compaction):
-        return None
-    return {key: message for key, message in rows.items() if key <= last_key}
+def get_applied_index(buckets: Buckets) -> int:
+    return int.from_bytes(buckets[b"meta"].get(b"consistent_index", b""))
+
+
+def _get_compaction_revision(buckets: Buckets) -> int:
+    return int.from_bytes(buckets[b"meta"].get(b"scheduledCompactRev", b"")[:8])
+
+
+def _select_rows(buckets: Buckets, revision: int) -> Rows:
+    """The first 8 bytes of a row's key are the revision of its transaction."""
+    return {k: v for k, v in buckets[b"key"].items() if int.from_bytes(k[:8]) <= revision}
+
+
+def _select_state(earlier: Buckets, later: Buckets, history: LogHistory) -> Buckets | None:
+    """Return None if `later` is behind `earlier`."""
+    last_key = max(earlier[b"key"], default=b"")
+    revision = max(int.from_bytes(last_key[:8]), _get_compaction_revision(earlier))
+    if _get_compaction_revision(later) > revision:
+        return _select_compacted_state(earlier, later, history)
+    if last_key in later[b"key"] or revision == _get_compaction_revision(earlier):
+        return earlier | {b"key": _select_rows(later, revision)}
+    return None
+
+
+def _select_compacted_state(
+    earlier: Buckets, later: Buckets, history: LogHistory
+) -> Buckets | None:
+    """`later` lacks rows of `earlier`, so the log must show the index of one of its revisions."""
+    base_index = get_applied_index(earlier)
+    entries = history.list_entries_after(base_index)
+    changes = [offset for offset, entry in enumerate(entries) if is_membership_change(entry)]
+    for offset, revision in find_revisions(entries, later[b"key"], _get_compaction_revision(later)):
+        # The members must be those after that entry. `later` may have applied any later change.
+        if changes and changes[0] <= offset < changes[-1]:
+            continue
+        source = earlier if changes and offset < changes[0] else later
+        term, index = get_entry_id(entries[offset])
+        meta = source[b"meta"] | {k: v for k, v in later[b"meta"].items() if b"CompactRev" in k}
+        meta[b"consistent_index"] = index.to_bytes(8)
+        if b"term" in meta:  # From etcd 3.5 on.
+            meta[b"term"] = term.to_bytes(8)
+        alarms = apply_alarms(earlier.get(b"alarm", {}), entries[: offset + 1])
+        return source | {b"key": _select_rows(later, revision), b"meta": meta, b"alarm": alarms}
+    return None

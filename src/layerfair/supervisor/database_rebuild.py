@@ -20,7 +20,12 @@ from layerfair.errors import UnavailableError
 from layerfair.supervisor.bolt_file import PLACEHOLDER_BUCKET, Buckets
 from layerfair.supervisor.bolt_writer import write_buckets
 from layerfair.supervisor.content_digest import save_digest
-from layerfair.supervisor.database_checkpoint import Checkpoint, load_checkpoint, read_retained_rows
+from layerfair.supervisor.database_checkpoint import (
+    Checkpoint,
+    get_applied_index,
+    load_checkpoint,
+    read_retained_state,
+)
 from layerfair.supervisor.etcd_cluster import commit_barrier
 from layerfair.supervisor.etcd_process import get_etcd_directory, list_snapshot_paths
 from layerfair.supervisor.file_scrub import get_discard_marker_path
@@ -104,17 +109,14 @@ async def _plan_rebuild(
 ) -> _RebuildPlan | None:
     if (checkpoint := await asyncio.to_thread(load_checkpoint, config)) is None:
         return None
-    buckets = checkpoint.decode_buckets()
-    rows = await asyncio.to_thread(read_retained_rows, config, checkpoint)
-    # Only a rejoin removes the operator's marker, so a rebuilt file would count as damaged too.
-    if rows is not None and not get_discard_marker_path(config).exists():
-        buckets[b"key"] = rows
-    elif allows_placeholder:
-        buckets |= {b"key": {}, PLACEHOLDER_BUCKET: {}}
-    else:
-        return None
     history = await read_log_history(get_etcd_directory(config))
-    applied_index = int.from_bytes(buckets[b"meta"].get(b"consistent_index", b""))
+    buckets = await asyncio.to_thread(read_retained_state, config, checkpoint, history)
+    # Only a rejoin removes the operator's marker, so a rebuilt file would count as damaged too.
+    if buckets is None or get_discard_marker_path(config).exists():
+        if not allows_placeholder:
+            return None
+        buckets = checkpoint.decode_buckets() | {b"key": {}, PLACEHOLDER_BUCKET: {}}
+    applied_index = get_applied_index(buckets)
     if not (found := await asyncio.to_thread(_find_snapshot, config, history, applied_index)):
         return None
     snapshot, snapshot_files = found

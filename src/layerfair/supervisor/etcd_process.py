@@ -50,8 +50,9 @@ _FIXED_FLAGS = {
     "auto-compaction-retention": "1m",
     # Log entries stay in memory until a snapshot; the default keeps 100,000.
     "snapshot-count": _SNAPSHOT_ENTRY_COUNT,
-    "max-snapshots": 5,  # A rebuild starts at one that precedes the received snapshots.
-    "max-wals": 2,
+    # 0 disables etcd's purge of these files. See log_purge.py.
+    "max-snapshots": 0,
+    "max-wals": 0,
     "max-txn-ops": MAX_TRANSACTION_OPERATIONS + 1,
     "max-request-bytes": 2 * MAX_TRANSACTION_BYTES,
     "client-cert-auth": "true",

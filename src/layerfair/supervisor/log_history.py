@@ -76,6 +76,11 @@ class LogHistory(LogReader):
                 return EntryRun(first_id, run.entries[start:stop])
         return EntryRun(last_id)
 
+    def list_entries_after(self, index: int) -> list[bytes]:
+        """Return the entries between `index` and the next snapshot that the member has received."""
+        run = next((run for run in reversed(self.runs) if run.get_id(index)), None)
+        return run.entries[index - run.base_id[1] :] if run else []
+
     def apply_record(self, record_type: int, data: bytes) -> None:
         super().apply_record(record_type, data)
         if record_type == SNAPSHOT_RECORD:

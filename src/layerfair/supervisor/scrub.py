@@ -148,7 +148,7 @@ class Scrubber:
         self._condition.verified_inode, self._unverified_count = inode, 0
         self._set_state("verified", None)
         await asyncio.to_thread(retain_database, self._config, inode)
-        await self._save_checkpoint()
+        await self.save_checkpoint()
         if is_content_verified and (self._is_digest_due or not self.digests.read_digest()):
             with suppress(UnavailableError, OSError):
                 await self.digests.recompute_digest(inode)
@@ -156,7 +156,7 @@ class Scrubber:
         with suppress(OSError):
             await asyncio.to_thread(self.provenance.acceptance_path.unlink)
 
-    async def _save_checkpoint(self) -> None:
+    async def save_checkpoint(self) -> None:
         async with self._checkpoint_lock:
             digest, is_copy = self.digests.read_digest(), self.provenance.is_copy()
             is_damaged = self._is_corrupt or bool(self.file_check.is_malformed())
@@ -165,7 +165,7 @@ class Scrubber:
     async def save_checkpoints(self) -> NoReturn:
         while True:
             await sleep_until_tick(CHECKPOINT_INTERVAL_SECONDS)
-            await self._save_checkpoint()
+            await self.save_checkpoint()
 
     async def _repair_keys(self) -> None:
         with suppress(UnavailableError, OSError):

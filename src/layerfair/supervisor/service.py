@@ -61,6 +61,7 @@ from layerfair.supervisor.key_repair import (
 )
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.log_divergence import DIVERGENCE, wait_for_divergence
+from layerfair.supervisor.log_purge import PURGE_INTERVAL_SECONDS, purge_log
 from layerfair.supervisor.log_recorder import LogRecorder
 from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
 from layerfair.supervisor.position_schedule import PublicationSchedule
@@ -348,6 +349,7 @@ class _Supervisor:
             asyncio.create_task(self._scrub_database(store, record, scrubber)),
             asyncio.create_task(scrubber.digests.run()),
             asyncio.create_task(scrubber.save_checkpoints()),
+            asyncio.create_task(self._purge_log_forever(store, scrubber)),
             asyncio.create_task(self._wait_for_unrepairable_copy(scrubber)),
             asyncio.create_task(self._scrub_files(scrubber)),
             asyncio.create_task(self._compare_logs(store, scrubber)),
@@ -376,6 +378,24 @@ class _Supervisor:
             await asyncio.wait(tasks)
             log_recorder.close()
             await store.close()
+
+    async def _purge_log_forever(self, store: EtcdStore, scrubber: Scrubber) -> NoReturn:
+        async def confirm_entries() -> None:
+            """A majority of servers, none with an unverified copy, then has the entries."""
+            confirmed_store = open_confirmed_store(self._config, self._condition)
+            try:
+                await etcd_cluster.commit_barrier(confirmed_store)
+            finally:
+                await confirmed_store.close()
+            await scrubber.save_checkpoint()
+
+        with suppress(TimeoutError):  # A server that restarts often purges too.
+            await asyncio.wait_for(scrubber.first_verified.wait(), PURGE_INTERVAL_SECONDS)
+        while True:
+            with suppress(UnavailableError, OSError):
+                await store.gateway.read_status()
+                await purge_log(self._config, confirm_entries)
+            await sleep_until_tick(PURGE_INTERVAL_SECONDS)
 
     async def _protect_old_values(self, store: EtcdStore, scrubber: Scrubber) -> None:
         """Never returns, since that would stop etcd."""
