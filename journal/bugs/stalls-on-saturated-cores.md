@@ -32,7 +32,7 @@ Loading kernels, retries and backoffs took no visible part.
 |---|---|---|---|
 | A server whose reads took over 0.25 s counted as a slow follower, although the others' took nearly as long. It refused members, and resigned as the coordinator. | The 11 s between an election and its first computation, in a gap of 32.6 s | Its reads must also take three times as long as a majority's. | `tests/rpc/test_succession.py` |
 | A throttled etcd leader kept its contact longest, and so had the best rank. It took the coordinator's role, and lost it again. | Two failovers and 5 s, in a gap of 30.3 s | It ranks as if it had no contact. The coordinator waits up to 4 s for its replacement. | `tests/rpc/test_coordinator_succession.py` |
-| That leader tried a transfer for 1.5 s before it paused its etcd. | In each trace | 0.5 s, if its links are stalled. | The campaign `throttled_roles` |
+| That leader tried a transfer for 1.5 s before it paused its etcd. | In each trace | 0.5 s, if its links are stalled. | `test_only_a_leader_with_stalled_links_abandons_its_transfer` |
 | After a restart of all servers, the old term got 2 s to be claimed. | 3.2 s until the takeover | 1 s for the term of a server's first read. | `tests/rpc/test_coordinator_succession.py` |
 | A new coordinator made six reads before its first stage, and a retry four. The read after each transition asked for the previous round's keys. | 2.3-2.9 s for each failover | The first read and the last transition predict the keys: two reads for a failover, and eight requests for a round. | `tests/coordinator/test_round_reader.py` |
 | Each scrub read the 64 MB that etcd preallocates for its log, and copied them while it held the GIL. The campaigns scrub every 5 s. | 11% of the control processes' samples were in that scrub | It stops at the zeros, unless the log then looks too short. | `tests/supervisor/test_log_scrub_cost.py` |
