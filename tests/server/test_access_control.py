@@ -115,6 +115,14 @@ def test_no_spelling_of_a_path_reaches_an_administrator_route(cluster, target):
         assert connect_members(cluster)[0].request(method, target).status in (403, 404)
 
 
+def test_no_response_may_be_stored_by_a_shared_cache(cluster):
+    member = connect_members(cluster)[0]
+    paths = ["/readyz", "/v1/model", "/v1/status", "/v1/updates/absent", "/v1/releases", "/metrics"]
+    for api in (member, RawApi(cluster.admin_kit)):
+        for path in paths:
+            assert api.request("GET", path).headers["Cache-Control"] == "no-store", path
+
+
 def test_identity_comes_from_the_credential_alone(cluster):
     member, other, _ = connect_members(cluster)
     model = member.fetch_model()

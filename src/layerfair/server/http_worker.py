@@ -42,6 +42,7 @@ from layerfair.server.api.access import (
     close_unauthenticated,
     confirm_admin_response,
     control_access,
+    forbid_caching,
 )
 from layerfair.server.api.congestion import (
     MEMBER_CONNECTIONS,
@@ -136,7 +137,7 @@ def create_api_application(
     application[LIMITER] = MemberLimiter(node.config.limits, memory.buckets, node.scratch.root)
     application[TRANSFER_MEMORY] = TransferMemory(memory.worker_count)
     application.on_response_prepare.extend(
-        [close_unauthenticated, confirm_admin_response, admin_moves.add_server_urls]
+        [close_unauthenticated, forbid_caching, confirm_admin_response, admin_moves.add_server_urls]
     )
     application[updates.INGEST_SLOTS] = PrioritySemaphore(min(_MAX_SLOT_COUNT, batch_ratio))
     application[downloads.SEND_LOCK] = asyncio.Lock()

@@ -206,6 +206,11 @@ async def close_unauthenticated(request: web.Request, response: web.StreamRespon
         response.headers["Connection"] = "close"
 
 
+async def forbid_caching(request: web.Request, response: web.StreamResponse) -> None:
+    """A proxy's cache may ignore Authorization, and so give one caller's response to another."""
+    response.headers.setdefault("Cache-Control", "no-store")
+
+
 async def confirm_admin_response(request: web.Request, response: web.StreamResponse) -> None:
     """Let the administrator's commands tell this response from a proxy's own."""
     if response.status < 300 and remove_model_prefix(request.path).startswith("/v1/admin/"):

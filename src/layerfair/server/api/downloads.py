@@ -198,7 +198,6 @@ def _build_headers(selection: ModelSelection, body: _Representation) -> dict[str
         "Layerfair-Size": str(body.size),  # A proxy may drop Content-Length.
         "ETag": f'"{body.entity_tag}"',
         "Accept-Ranges": "bytes",
-        "Cache-Control": "no-store",
     }
     return headers | ({BASE_DIGEST_HEADER: body.base_digest} if body.base_digest else {})
 
