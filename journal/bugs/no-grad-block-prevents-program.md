@@ -7,5 +7,4 @@
 - **Second fix:** A review found that an in-place operator in the block, as in `weight.clamp_()` or with `out=`, detached that tensor for the rest of the program, which silently lost its gradients. Such a model is refused again.
 - **Tests:** `test_no_grad_block_that_modifies_an_outer_tensor_is_refused`, `test_program_has_the_gradients_of_a_forward_pass_with_no_grad`, `test_autocast_in_the_forward_pass_is_named_as_the_obstacle`.
 
-**Open.** A review found that the program has gradients for a block under `torch.inference_mode()` (`test_program_gives_no_gradient_to_a_layer_in_inference_mode` is expected to fail),
-and that it detaches an identity operator under `no_grad`, which the module does not. No fix was tried. Comparing the gradients at the export would detect both.
+The same review found [other wrong gradients](program-has-other-gradients.md).

@@ -1,11 +1,17 @@
 """No release is scored or loaded in another architecture, or with another model's local tensors."""
 
+import base64
+import json
+import zlib
+from contextlib import suppress
+
 import pytest
 from support.commands import read_json, run_command
+from support.known_issues import check_promise, mark_known_issue
 from support.torch_models import adapter, create_cluster, evaluate, nn, torch, train
 
 from layerfair import Client
-from layerfair.client.programs import normalize_program
+from layerfair.client.programs import check_model_definition, normalize_program
 from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.torch.program import export_program
 
@@ -109,6 +115,19 @@ def test_the_rate_of_dropout_does_not_distinguish_programs():
     assert normalize_program(first) == normalize_program(second)
 
 
+def test_cudnn_flags_do_not_distinguish_programs():
+    def encode_program(*flags, epsilon=()):
+        operations = {
+            "a": ["aten.batch_norm.default", [*[None] * 5, False, 0.1, 1e-5, bool(flags)], {}],
+            "b": ["aten.layer_norm.default", [None, [4], None, None, *epsilon, *flags], {}],
+        }
+        content = zlib.compress(json.dumps({"operations": operations}).encode())
+        return normalize_program(base64.b64encode(content).decode())
+
+    assert encode_program() == encode_program(False, epsilon=[1e-5])
+    assert encode_program() != encode_program(False, epsilon=[1e-3])
+
+
 def test_release_never_loads_into_the_architecture_that_replaced_it(cluster, tmp_path):
     kit = cluster.member_kits["a"]
     adapter.save_initial_model(create_model(nn.Tanh), path := tmp_path / "tanh.safetensors")
@@ -118,3 +137,32 @@ def test_release_never_loads_into_the_architecture_that_replaced_it(cluster, tmp
     with pytest.raises(InvalidModelError, match="precedes the model's replacement"):
         adapter.load_released_model(kit, create_model(nn.Tanh))
     assert adapter.load_released_model(kit, create_model()) == 1
+
+
+def test_earlier_definition_refuses_a_replacement_with_equal_tensors(cluster, tmp_path):
+    kit = cluster.member_kits["a"]
+    adapter.load_latest_model(kit, create_model())
+    adapter.save_initial_model(create_model(nn.Tanh), path := tmp_path / "tanh.safetensors")
+    run_command(cluster.admin_kit, "model", "replace", path)
+    with Client(kit) as client:
+        version = client.fetch_model(0, timeout=120).version
+    run_command(cluster.admin_kit, "model", "release", version)
+    for load_model in (
+        adapter.load_latest_model,
+        adapter.load_released_model,
+        lambda _, module: run_once(cluster, "default", module),
+    ):
+        with pytest.raises(InvalidModelError, match="operators of another definition"):
+            load_model(kit, create_model())
+        load_model(kit, create_model(nn.Tanh))
+    # A member's own variant is no earlier definition.
+    adapter.load_latest_model(kit, nn.Sequential(*create_model(nn.Tanh), nn.Sigmoid()))
+
+
+@mark_known_issue("the servers keep no record of a replaced model's program")
+def test_earlier_definition_is_refused_without_earlier_state(tmp_path):
+    modules = create_model(), create_model(nn.Tanh)
+    earlier, current = (export_program(module, None, module.state_dict()) for module in modules)
+    with suppress(InvalidModelError):
+        check_model_definition(tmp_path, current, lambda text: text == earlier)
+        check_promise(False, "the earlier definition was accepted")

@@ -7,7 +7,6 @@ from dataclasses import asdict, replace
 
 import numpy as np
 import pytest
-from support.known_issues import check_promise, mark_known_issue
 from support.stand_ins import adapter, create_model, nn, torch
 from torch.nn.utils import prune
 
@@ -101,13 +100,57 @@ def test_program_has_the_gradients_of_a_forward_pass_with_no_grad(tmp_path):
     assert not np.any(results[0].get("second.weight", 0))
 
 
-@mark_known_issue("torch.export records no inference_mode block")
 def test_program_gives_no_gradient_to_a_layer_in_inference_mode(tmp_path):
     model = publish_model(tmp_path, FrozenBlockModel(torch.inference_mode))
     with open_program_forward(model) as forward:
         outputs, backward = forward({"0": create_inputs(50)["0"]})
         gradients = backward(np.ones_like(outputs))
-    check_promise(not np.any(gradients.get("second.weight", 0)), "the layer has a gradient")
+    assert not np.any(gradients.get("second.weight", 0))
+    assert gradients["first.weight"].any()
+
+
+class Negation(torch.autograd.Function):
+    @staticmethod
+    def forward(context, tensor, gradient_factor):
+        context.gradient_factor = gradient_factor
+        return -tensor
+
+    @staticmethod
+    def backward(context, gradient):
+        return context.gradient_factor * gradient, None
+
+
+def reverse_gradient(tensor):
+    if tensor.requires_grad:
+        tensor.register_hook(torch.neg)
+    return tensor
+
+
+class TransformingModel(FrozenBlockModel):
+    def __init__(self, transform):
+        super().__init__()
+        self.transform = transform
+
+    def forward(self, numbers):
+        return self.head(self.transform(self.first(numbers)))
+
+
+@pytest.mark.parametrize(
+    "transform",
+    [
+        lambda tensor: Negation.apply(tensor, 1),
+        reverse_gradient,
+        torch.no_grad()(lambda tensor: nn.functional.dropout(tensor, training=False)),
+    ],
+)
+def test_program_with_other_gradients_than_the_module_is_refused(tmp_path, transform):
+    with pytest.raises(InvalidModelError, match=r"gradient of 'first\.weight' differs"):
+        publish_model(tmp_path, TransformingModel(transform), example_inputs=torch.ones(2, 5))
+
+
+def test_custom_backward_pass_with_the_true_gradient_keeps_its_program(tmp_path):
+    module = TransformingModel(lambda tensor: Negation.apply(tensor, -1))
+    assert publish_model(tmp_path, module).program
 
 
 @pytest.mark.parametrize(

@@ -373,24 +373,49 @@ def test_noise_reaches_no_buffer_but_batch_statistics(tmp_path, is_frozen, is_tr
     assert changed_names == ({"norm.running_mean", "norm.running_var"} if is_training else set())
 
 
-@pytest.mark.parametrize(
-    "method_name",
-    ["__call__", pytest.param("forward", marks=mark_known_issue("the loop sees no call"))],
-)
-def test_noise_reaches_no_statistic_of_a_trainable_layer_in_evaluation_mode(tmp_path, method_name):
-    def call_model(model):
-        getattr(model, method_name)(torch.ones(4, 8)).sum().backward()
-
+def list_noised_names(directory, model, train_model):
     def add_noise(update):
         names.update(update)
         return update
 
-    names, client = set(), ModuleClient(Network().eval(), call_model)
-    with create_cluster(tmp_path, Network()) as cluster:
+    names, client = set(), ModuleClient(model, train_model)
+    with create_cluster(directory, Network()) as cluster:
         run_member = pytest.importorskip("layerfair.flower").run_member
         run_member(cluster.member_kits["a"], client, add_noise=add_noise, once=True)
+    return names
+
+
+@pytest.mark.parametrize("method_name", ["__call__", "forward"])
+def test_noise_reaches_no_statistic_of_a_trainable_layer_in_evaluation_mode(tmp_path, method_name):
+    def call_model(model):
+        getattr(model, method_name)(torch.ones(4, 8)).sum().backward()
+
+    names = list_noised_names(tmp_path, Network().eval(), call_model)
     assert "norm.weight" in names
-    check_promise("norm.running_var" not in names, names)
+    assert "norm.running_var" not in names
+
+
+@pytest.mark.parametrize("is_training", [False, True])
+def test_noise_reaches_the_statistics_of_a_copy_only_in_training_mode(tmp_path, is_training):
+    def train_copy(model):
+        train(trained := copy.deepcopy(model).train(is_training))
+        model.load_state_dict(trained.state_dict())
+
+    assert ("norm.running_var" in list_noised_names(tmp_path, Network(), train_copy)) == is_training
+
+
+@pytest.mark.parametrize(
+    "select_module",
+    [lambda model: model, pytest.param(copy.deepcopy, marks=mark_known_issue("it shows no modes"))],
+)
+def test_noised_names_do_not_show_that_no_row_reached_a_layer(tmp_path, select_module):
+    def train_without_the_norm(model):
+        model = select_module(model)
+        model.frozen(torch.ones(4, 8, requires_grad=True)).sum().backward()
+        torch.optim.SGD(model.parameters()).step()
+
+    names = list_noised_names(tmp_path, Network(), train_without_the_norm)
+    check_promise("norm.running_var" in names, names)
 
 
 @pytest.mark.parametrize("is_weight_buffer", [False, True])

@@ -47,9 +47,13 @@ class LocalModel(Protocol):
         """Return the published names of the tensors that the framework declares as buffers."""
         return []
 
-    def list_constant_counters(self) -> list[str]:
-        """Return the counters of the BatchNorm layers that trainings kept in evaluation mode."""
+    def list_training_counters(self) -> list[str]:
+        """Return the counters of the BatchNorm layers that were observed in training mode."""
         return []
+
+    def has_program(self, text: str) -> bool:
+        """Return whether the model is known to export to the program `text`."""
+        return False
 
     def select_loadable_weights(self, local_weights: Mapping[str, Any]) -> Mapping[str, Any]:
         """Return earlier local tensors as the model can load them, or none if they do not fit."""

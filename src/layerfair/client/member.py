@@ -44,6 +44,7 @@ from layerfair.client.outbox import (
     load_update,
     save_update,
 )
+from layerfair.client.programs import check_model_definition
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.references import ReferenceSender
 from layerfair.client.staged_tensors import commit_staged_tensors, delete_staged_tensors
@@ -186,6 +187,7 @@ class _MemberLoop:
     default_settings: dict[str, Any] = field(default_factory=dict)
     advanced_counters: set[str] = field(default_factory=set)
     """Of all trainings so far, so that a diverged one withholds the same buffers."""
+    checked_programs: set[str | None] = field(default_factory=set)
     rejection_counts: Counter[int] = field(default_factory=Counter)
     """By version: the updates that were rejected while their round was open."""
 
@@ -366,7 +368,12 @@ class _MemberLoop:
             check_attachments(self.client.transport, self.attachments)
         self.settings.clear()
         self.settings.update({**self.default_settings, **model.settings})
-        return self.local_model.load_weights(model)
+        loaded = self.local_model.load_weights(model)
+        if model.program not in self.checked_programs:
+            directory = self.client.transport.state_directory
+            check_model_definition(directory, model.program, self.local_model.has_program)
+            self.checked_programs.add(model.program)
+        return loaded
 
     def _evaluate(self, model: Model) -> Evaluation:
         """Submit the evaluation before training, because the round's commit waits for it."""
@@ -420,7 +427,7 @@ class _MemberLoop:
         if self.add_noise is not None:
             self.advanced_counters.update(list_advanced_counters(base, trained))
             buffer_names = self.local_model.list_buffer_names()
-            counters = self.advanced_counters, self.local_model.list_constant_counters()
+            counters = self.advanced_counters, self.local_model.list_training_counters()
             names = sorted({*names, *list_withheld_buffers(base, buffer_names, *counters)})
             # The direction of `trained` would disclose whether the training diverged.
             changes = compute_noisy_changes(self.add_noise, base, trained, names)

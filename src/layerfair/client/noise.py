@@ -33,14 +33,14 @@ def list_withheld_buffers(
     base: Model,
     declared_names: Collection[str],
     advanced_counters: Collection[str] = (),
-    constant_counters: Collection[str] = (),
+    training_counters: Collection[str] = (),
 ) -> set[str]:
     """Return the buffers that get neither a change nor noise: all but BatchNorm's statistics.
 
     Noise would corrupt a constant for every member. The choice uses only names and dtypes, because
-    whether a buffer has changed depends on the rows. The exception is a frozen layer's counter,
-    which shows only its mode: its statistics are constants unless it is in `advanced_counters`.
-    That also holds for `constant_counters`, and a layer whose weight is a buffer has no counter.
+    whether a buffer has changed depends on the rows. The exception is the counter of a layer that
+    is frozen or not in `training_counters`: its statistics are constants unless it is in
+    `advanced_counters`. A layer whose weight is a buffer has no counter.
     """
     weights = base.published_weights
     names = {n for n, array in weights.items() if CODE_BY_DTYPE[array.dtype] not in FLOAT_CODES}
@@ -51,7 +51,7 @@ def list_withheld_buffers(
     for prefix in [n.removesuffix("running_mean") for n in weights if n.endswith("running_mean")]:
         counter, weight = prefix + _COUNTER_SUFFIX, f"{prefix}weight"
         if counter in weights:
-            is_constant = weight in base.frozen_names or counter in constant_counters
+            is_constant = weight in base.frozen_names or counter not in training_counters
         else:
             is_constant = weight in base.buffer_names or weight in declared_names
         if is_constant and counter not in advanced_counters:

@@ -1,18 +1,52 @@
 """Compare the programs of model files, without PyTorch and without running them."""
 
 import json
+from collections.abc import Callable
+from pathlib import Path
 
+from layerfair.client.state import StateFile
 from layerfair.errors import InvalidModelError
 from layerfair.protocol.stand_in_tasks import decode_program_fields
 
+_STATE_FILE_NAME = "programs.json"
+_MAX_PROGRAM_COUNT = 4
+_DEFAULT_EPSILON = 1e-5
+
 
 def normalize_program(text: str) -> str:
-    """Return a form without the rates of dropout, which has no effect in evaluation mode."""
+    """Return a form without the rates of dropout and the cuDNN flags, which affect no output."""
     try:
         fields = decode_program_fields(text)
         for name, args, _ in fields["operations"].values():
             if "dropout" in name and args[2:] == [False]:
                 args[1] = 0
+            elif name == "aten.batch_norm.default":
+                del args[8:]
+            elif name == "aten.layer_norm.default":  # An export omits final default arguments.
+                args[4:] = args[4:5] or [_DEFAULT_EPSILON]
     except (AttributeError, KeyError, TypeError, ValueError) as error:
         raise InvalidModelError(f"the model's program is malformed: {error!r}") from error
     return json.dumps(fields)
+
+
+def check_model_definition(
+    state_directory: Path, program: str | None, has_program: Callable[[str], bool]
+) -> None:
+    """Raise InvalidModelError if the module has another program that this model has had.
+
+    A replacement can keep every tensor's name and shape. A module that has no known program passes,
+    because a member may adapt the definition, and releases of PyTorch can export it differently.
+    """
+    if program is None:
+        return
+    state_file = StateFile(state_directory, _STATE_FILE_NAME)
+    if program not in (programs := state_file.read().get("programs", [])):
+        with state_file.edit() as state:
+            state["programs"] = [program, *programs][:_MAX_PROGRAM_COUNT]
+    other_programs = [text for text in programs if text != program]
+    if other_programs and not has_program(program) and any(map(has_program, other_programs)):
+        raise InvalidModelError(
+            "the module has the operators of another definition of this model than these weights, "
+            "although its tensors fit. Get the current model definition from the operator. If the "
+            f"operator only exported the same one with another PyTorch, delete {state_file.path}"
+        )

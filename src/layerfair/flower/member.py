@@ -221,8 +221,15 @@ class _FlowerModel(LocalModel):
     def list_buffer_names(self) -> list[str]:
         return sorted(_list_buffer_names(self.client) & self.published.keys())
 
-    def list_constant_counters(self) -> list[str]:
-        return sorted(self._norm_modes.list_constant_counters()) if self._norm_modes else []
+    def list_training_counters(self) -> list[str]:
+        return sorted(self._norm_modes.list_training_counters()) if self._norm_modes else []
+
+    def has_program(self, text: str) -> bool:
+        if len(modules := _list_models(self.client)) != 1:
+            return False
+        from layerfair.torch.program import has_program
+
+        return has_program(modules[0], text)
 
     def take_training_rows(self) -> Inputs:
         if self.sampler:

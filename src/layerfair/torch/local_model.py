@@ -42,6 +42,7 @@ from layerfair.torch.modes import (
 from layerfair.torch.norm_modes import NormModeTracker
 from layerfair.torch.opacus_detection import OpacusDetector
 from layerfair.torch.optimizer_reset import reset_optimizers
+from layerfair.torch.program import has_program
 from layerfair.torch.recorder import OVERWRITE_TEMPLATE, GradientRecorder, has_any_parameter
 from layerfair.torch.state_dict import (
     convert_to_array,
@@ -367,9 +368,12 @@ class TorchModel:
         buffer_names = get_buffer_names(self.state.module)
         return [name for name in self._published_weights if normalize_name(name) in buffer_names]
 
-    def list_constant_counters(self) -> list[str]:
-        names = self._norm_modes.list_constant_counters()
+    def list_training_counters(self) -> list[str]:
+        names = self._norm_modes.list_training_counters()
         return [name for name in self._published_weights if normalize_name(name) in names]
+
+    def has_program(self, text: str) -> bool:
+        return has_program(self.state.module, text)
 
     def select_loadable_weights(self, local_weights: Arrays) -> Arrays:
         return self.state.select_loadable_weights(local_weights)

@@ -15,7 +15,7 @@ from layerfair.client import Client, NoReleaseError, Release, WorseReleaseError
 from layerfair.client.best_versions import find_state_directory, load_best_version
 from layerfair.client.local_tensors import check_promoted_release, find_release_tensors
 from layerfair.client.member import MemberOptions, get_update_direction, iterate_versions
-from layerfair.client.programs import normalize_program
+from layerfair.client.programs import check_model_definition, normalize_program
 from layerfair.client.update_builder import Arrays
 from layerfair.client.version_tensors import find_undiscarded_tensors, record_applied_updates
 from layerfair.errors import ConfigurationError, InvalidModelError
@@ -27,7 +27,6 @@ from layerfair.torch.input_sampler import InputSampler
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.lost_tensors import warn_of_lost_tensors
 from layerfair.torch.program import has_program
-from layerfair.torch.state_dict import get_tensors, unwrap_module
 
 logger = logging.getLogger("layerfair.client")
 
@@ -207,10 +206,10 @@ def fetch_release_tensors(
         message := _describe_replacement(client, release, get_remaining_seconds())
     ):
         program = client.fetch_model(timeout=get_remaining_seconds()).program
-        module, tensors = unwrap_module(state.module), get_tensors(state.module)
         is_changed = program and normalize_program(program) != normalize_program(release.program)
-        if program and is_changed and has_program(module, program, tensors):
+        if program and is_changed and has_program(state.module, program):
             raise InvalidModelError(message)
+    check_model_definition(state.directory, release.program, partial(has_program, state.module))
     _check_own_scores(client, release, allow_worse, get_remaining_seconds())
     if state.local_names:
         check_promoted_release(client, release, get_remaining_seconds())
@@ -263,6 +262,8 @@ def load_latest_model(
     with Client(kit_directory, state_directory=state_directory, model_name=model_name) as client:
         state = ModuleState(model, local_tensors, client.transport.state_directory)
         latest = client.fetch_model(timeout=timeout)
+        state.check_shared_layout(latest.published_weights)
+        check_model_definition(state.directory, latest.program, partial(has_program, model))
         earlier = _find_reverted_tensors(client, state, latest.version, get_remaining_seconds)
     _load_for_inference(state, latest.published_weights, earlier)
     return latest.version

@@ -28,7 +28,8 @@ from layerfair.tensors.reference_file import MIN_ROW_COUNT
 from layerfair.torch.model_calls import Tensors, call_module, name_inputs
 from layerfair.torch.modes import use_evaluation_mode
 from layerfair.torch.module_copy import copy_module
-from layerfair.torch.state_dict import normalize_name
+from layerfair.torch.program_gradients import GradientTraceMode, check_gradients
+from layerfair.torch.state_dict import get_tensors, normalize_name, unwrap_module
 
 logger = logging.getLogger("layerfair.client")
 
@@ -170,9 +171,11 @@ class _NamedCall(nn.Module):
     def __init__(self, module: nn.Module, input_names: list[str]) -> None:
         super().__init__()
         self.module, self._input_names = module, input_names
+        self.gradient_mode = GradientTraceMode()
 
     def forward(self, *inputs: torch.Tensor) -> torch.Tensor:
-        return call_module(self.module, dict(zip(self._input_names, inputs, strict=True)))
+        with self.gradient_mode:
+            return call_module(self.module, dict(zip(self._input_names, inputs, strict=True)))
 
 
 def _check_block_operands(block: fx.Graph) -> None:
@@ -250,18 +253,21 @@ def _name_example_inputs(module: nn.Module, example_inputs: ExampleInputs) -> Te
 
 
 def _export_program(module: nn.Module, inputs: Tensors, weights: Tensors) -> str:
-    """Trace a copy of `module`, and check that the encoded program gives the same outputs."""
+    """Trace a copy of `module`, and check that the encoded program computes the same."""
     inputs = {n: t.cpu()[torch.arange(MIN_ROW_COUNT) % len(t)] for n, t in inputs.items()}
     call = _NamedCall(copy_module(module).cpu(), list(inputs))
     with use_evaluation_mode(call):
-        expected = call(*(tensor.clone() for tensor in inputs.values()))
+        expected = call_module(call.module, {n: tensor.clone() for n, tensor in inputs.items()})
         with torch.enable_grad():
             content = json.dumps(asdict(_trace_program(call, inputs, weights))).encode()
         if len(text := base64.b64encode(zlib.compress(content, 9)).decode()) > _MAX_TEXT_BYTES:
             raise InvalidModelError(f"it has {len(text)} bytes; the limit is {_MAX_TEXT_BYTES}")
         copies = {name: tensor.detach().cpu().clone() for name, tensor in weights.items()}
-        outputs = decode_program(text).compute_outputs(copies, inputs)
-    torch.testing.assert_close(outputs, expected, rtol=1e-2, atol=1e-3, equal_nan=True)
+        outputs = (program := decode_program(text)).compute_outputs(copies, inputs)
+        torch.testing.assert_close(outputs, expected, rtol=1e-2, atol=1e-3, equal_nan=True)
+        # A backward pass needs far more memory, so it runs only where the trace may be incomplete.
+        if call.gradient_mode.has_gradient_control:
+            check_gradients(call.module, program.compute_outputs, copies, inputs)
     return text
 
 
@@ -288,13 +294,12 @@ def _infer_example_inputs(module: nn.Module) -> torch.Tensor:
     raise InvalidModelError("the module's first layer is not Linear, BatchNorm1d or LayerNorm")
 
 
-def has_program(module: nn.Module, text: str, weights: Tensors) -> bool:
+def has_program(module: nn.Module, text: str) -> bool:
     """Return whether `module` exports to the program `text`. False if it cannot be exported."""
     with suppress(Exception), preserve_random_state(), warnings.catch_warnings(action="ignore"):
         inputs = decode_program(text).create_zero_inputs()
-        return normalize_program(_export_program(module, inputs, weights)) == normalize_program(
-            text
-        )
+        exported = _export_program(unwrap_module(module), inputs, get_tensors(module))
+        return normalize_program(exported) == normalize_program(text)
     return False
 
 

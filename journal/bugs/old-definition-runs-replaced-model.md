@@ -1,0 +1,12 @@
+# The old definition trained, scored and deployed a replacement with equal shapes
+
+- **Found by:** an independent tester.
+- **Symptom:** After Tanh replaced ReLU, by `model replace` or a promotion, a member's loop went on with ReLU. The report, `load_released_model` and `update_scorer` gave an AUC of 0.72 for a model with 1.00.
+- **Cause:** Only the tensors' names and shapes were compared with the module.
+- **Fix:** The state directory keeps the model's last four programs. Once there are two, the loops and loaders export the module, and refuse one that has another of them and not that of the weights.
+  The comparison ignores the cuDNN flags of BatchNorm and LayerNorm, in which exports of PyTorch 2.7, 2.8 and 2.13 differed.
+- **Cost:** After a replacement with another program, each start of a loop and each load exports the module.
+- **Rejected:** Stopping a running loop when the program changes: a restart would go on with the old definition. Refusing every module that lacks the current program: members may adapt the definition,
+  and attention exports differently in those releases. Comparing outputs: members would run the servers' program, and a member's variant has other outputs too.
+- **Open:** The old definition passes with a new state directory, without programs, or if the member's PyTorch exports it differently. `test_earlier_definition_is_refused_without_earlier_state` is expected to fail.
+- **Tests:** `test_earlier_definition_refuses_a_replacement_with_equal_tensors`, `test_cudnn_flags_do_not_distinguish_programs`.
