@@ -82,6 +82,7 @@ The worst 10% are chosen for each model separately.
 The guess was that the scorer would beat every own model. It does not: in `flights` it is 14 points behind for the worst 10%, and in `lectures` and `bookings` about 1 point on average.
 A single experiment passed the own model's recipe as the `refit` function, so that it started from the release. In `flights`, the worst 10% then scored 88.7 and 90.0 on seeds 4100 and 4101, against
 86.6 and 88.1 alone, and the means were 97.8 and 97.6, against 96.8 and 96.9. The third seed did not finish in its time limit, and no other task was tried, so the default stays the last layer.
+`test_scorer_is_as_good_as_the_members_own_model` shows the cause, a release that has lost a feature which the member needs, and is expected to fail.
 
 The benchmark does not measure the comparison with a previous scorer.
 

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import torch
 from scipy.special import expit, ndtr, softmax
+from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import balanced_accuracy_score, roc_auc_score
 from support.known_issues import check_promise, mark_known_issue
 from torch import nn
@@ -279,3 +280,20 @@ def test_large_fall_is_mostly_detected_with_ten_positive_rows():
 @mark_known_issue("three positive rows cannot distinguish a worse release from chance")
 def test_large_fall_is_mostly_detected_with_three_positive_rows():
     check_promise(compute_refusal_share(3, 1.0, 6) > 0.5, "a fall of 14 points mostly passed")
+
+
+def test_ranks_show_many_large_falls_with_three_positive_rows(monkeypatch):
+    monkeypatch.setattr("layerfair.scoring.comparison._RESAMPLE_COUNT", 20)
+    assert compute_refusal_share(3, 1.0, 100) > 0.3
+    assert compute_refusal_share(3, 2.1, 100) < 0.1
+
+
+@mark_known_issue("the default refit changes only the last layer, which cannot recover a feature")
+def test_scorer_is_as_good_as_the_members_own_model():
+    training, validation = (parse_rows("", draw_rows(seed, 2000, bias=-2)[:2]) for seed in (1, 2))
+    release = nn.Sequential(create_model([0.0, 0.0, 1.0, 1.0]), nn.ReLU(), nn.Linear(1, 1))
+    own_model = LogisticRegression().fit(training.inputs[0].numpy(), training.labels)
+    own_logits = to_logits(own_model.decision_function(validation.inputs[0].numpy()))
+    logits = fit_scorer(release, training, validation, "auc", 0.05).logits
+    comparison = compare_logits("auc", logits, own_logits, validation.labels)
+    check_promise(comparison.high >= 0, f"the gain over the own model is {comparison}")

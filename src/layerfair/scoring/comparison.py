@@ -1,17 +1,21 @@
 """Compare two classifiers on the same rows, with an interval that holds for few positive rows."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import Annotated
 
 import numpy as np
-from scipy.special import logsumexp, stdtrit
+from pydantic import Field
+from scipy.special import logsumexp, ndtri, stdtrit
 
 from layerfair.client.ranking_scores import compute_ranking_score
+from layerfair.protocol.primary_metric import is_ranking_metric
 from layerfair.scoring.fitting import Floats, Labels
 
 _RESAMPLE_COUNT = 200
 _CONFIDENCE = 0.95
 _MIN_LARGE_FALL = 0.05
+_RANK_TEST_LEVEL = 0.1
 
 
 @dataclass(frozen=True)
@@ -22,13 +26,17 @@ class Comparison:
     gain: float
     low: float
     high: float
+    has_rank_fall: Annotated[bool, Field(exclude=True)] = field(default=False, compare=False)
+    """Whether the positive rows' ranks fell beyond chance. A scorer's file does not store it."""
 
     @property
     def is_worse(self) -> bool:
         """Whether the interval lies below zero or, after a large fall, three quarters of it do.
 
-        With few positive rows, the whole interval rarely does.
+        With few positive rows, neither is likely, so a large fall also counts with `has_rank_fall`.
         """
+        if self.has_rank_fall and self.gain < -_MIN_LARGE_FALL:
+            return True
         return self.high < 0 or self.gain < -max(_MIN_LARGE_FALL, self.high)
 
     def __str__(self) -> str:
@@ -68,6 +76,25 @@ def compute_score(metric: str, logits: Floats, labels: Labels) -> float | None:
     return compute_ranking_score(metric, _compute_log_odds(logits), labels)
 
 
+def _compute_normal_scores(logits: Floats) -> Floats:
+    """Return the normal quantile of each row's rank. Tied rows have their mean rank."""
+    ordered = np.sort(log_odds := logits[:, 1] - logits[:, 0])
+    bounds = np.searchsorted(ordered, log_odds), np.searchsorted(ordered, log_odds, "right")
+    scores: Floats = ndtri((bounds[0] + bounds[1] + 1) / (2 * len(ordered) + 2))
+    return scores
+
+
+def _has_rank_fall(logits: Floats, other_logits: Floats, labels: Labels) -> bool:
+    """Test the positive rows' mean change of rank against that of as many random rows.
+
+    Unlike the bootstrap, this estimates the variance from all rows, and not from the few positive.
+    """
+    changes = _compute_normal_scores(logits) - _compute_normal_scores(other_logits)
+    positive, negative = changes[labels == 1], changes[labels == 0]
+    standard_error = changes.std() * math.sqrt(1 / len(positive) + 1 / len(negative))
+    return bool(positive.mean() - negative.mean() < ndtri(_RANK_TEST_LEVEL) * standard_error)
+
+
 def compare_logits(
     metric: str, logits: Floats, other_logits: Floats, labels: Labels
 ) -> Comparison | None:
@@ -100,4 +127,7 @@ def compare_logits(
     quantile = float(stdtrit(row_count - 1, (1 + _CONFIDENCE) / 2))
     standard_error = float(np.std(gains, ddof=1)) * math.sqrt(row_count / (row_count - 1))
     gain, margin = compute_gain(all_rows), math.hypot(quantile * standard_error, row_effect)
-    return Comparison(other_score, gain, max(-1.0, gain - margin), min(1.0, gain + margin))
+    is_ranked = is_ranking_metric(metric) and logits.shape[1] == 2
+    has_rank_fall = is_ranked and _has_rank_fall(logits, other_logits, labels)
+    low, high = max(-1.0, gain - margin), min(1.0, gain + margin)
+    return Comparison(other_score, gain, low, high, has_rank_fall)
