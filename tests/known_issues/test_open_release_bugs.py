@@ -3,6 +3,7 @@
 import hashlib
 from types import SimpleNamespace
 
+import pytest
 from support.known_issues import check_promise, mark_known_issue
 
 from layerfair.aggregation import EvaluationSummary
@@ -28,16 +29,23 @@ def test_candidate_that_ruins_one_member_never_wins():
     check_promise("won" not in outcomes, outcomes)
 
 
-@mark_known_issue("nothing records which attachments affect the rows")
-def test_added_licence_does_not_stop_comparisons():
+@pytest.mark.parametrize(
+    "name",
+    [
+        "LICENSE",
+        "validation.pdf",
+        pytest.param("contacts.txt", marks=mark_known_issue("it might affect the rows")),
+    ],
+)
+def test_added_licence_does_not_stop_comparisons(name):
     licence = b"Apache-2.0"
     revision = {
-        "name": "LICENSE",
+        "name": name,
         "digest": hashlib.sha256(licence).hexdigest(),
         "first_version": 5,
     }
     transport = SimpleNamespace(request_json=lambda *_, **__: {"attachments": [revision]})
     try:
-        check_versions_fit_rows(transport, {"LICENSE": licence}, {"release 1": 4})
+        check_versions_fit_rows(transport, {name: licence}, {"release 1": 4})
     except ConfigurationError as error:
         check_promise(False, str(error))

@@ -1,6 +1,7 @@
 """Download the files that travel with the model."""
 
 import hashlib
+import re
 from collections.abc import Mapping
 from os import PathLike
 
@@ -12,6 +13,8 @@ from layerfair.protocol.attachments import Attachment, select_digests, validate_
 from layerfair.protocol.models import DEFAULT_MODEL
 
 _BLOCK_BYTES = 64 * 1024
+# Files for people, which prepare no rows.
+_DOCUMENT_NAME = re.compile(r"(?i)(licen[cs]e|notice|copying)(\.txt)?|.+\.(md|rst|pdf)")
 
 
 def list_attachments(transport: Transport) -> list[Attachment]:
@@ -86,7 +89,11 @@ def check_versions_fit_rows(
         used = {name: hashlib.sha256(content).hexdigest() for name, content in attachments.items()}
     for description, version in versions.items():
         digests = select_digests(revisions, version)
-        names = digests if attachments is None else used
+        names = [
+            name
+            for name in (digests if attachments is None else used)
+            if not _DOCUMENT_NAME.fullmatch(name)
+        ]
         if changed_names := sorted(name for name in names if digests.get(name) != used.get(name)):
             raise ConfigurationError(
                 f"{description} needs rows that are prepared with another {changed_names[0]} than "
