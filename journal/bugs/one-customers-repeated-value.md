@@ -34,7 +34,9 @@ On one server with 20 members and an embedding of codes up to 451, the absent gr
 A reference of 3,072 pixel columns takes 0.8 s instead of 0.3 s. Until a member sends a new reference, its standardized flags differ from the others' rounded ones, which can give it a needless stand-in.
 
 - **Failed:** Taking any shared attribute for a customer lost all merchant categories beside a feature of each category. Testing every repeated pixel value took 23 s.
-- **Not tried:** Finding the columns that the module uses as indexes. Two of the three sources of references have no module.
-- **Remaining:** Without a column that identifies customers, one customer's repeated whole number and a category give identical arrays, so no rule can keep one and hide the other.
+- **Second fix:** A code needs to be exact only if the model can use it as one. The loops read the program: if it has no cast, comparison, rounding or periodic operator, a float input keeps no code
+  from 32 up but those that describe the member. Without a column of incomes, none of the test's six kinds of value is then disclosed (`test_reference_holds_a_code_only_if_the_program_can_use_one`).
+  The effect on stand-ins was not measured. Those inputs are rounded like any other number, and the simulator's references are unchanged.
+- **Remaining:** That does not apply to integer inputs, to a program with such an operator, without a program, or to `Client.submit_reference`. Without a column that identifies customers, one customer's repeated whole number and a category give identical arrays, so no rule can keep one and hide the other.
   `test_reference_holds_no_category_of_one_unidentified_customer` is expected to fail. Whole numbers below 32 always stay exact.
 - **Tests:** `test_reference_holds_no_value_that_one_customer_repeats`, `test_codes_stay_exact_beside_features_of_customers_and_of_the_codes`. `test_common_value_stays_exact` required the bug, and was replaced.

@@ -11,6 +11,7 @@ from support.stand_ins import nn, torch
 from layerfair import Client, Evaluation
 from layerfair.client.references import ReferenceSender
 from layerfair.torch.input_sampler import InputSampler
+from layerfair.torch.program import export_program
 
 HELD_OUT_CODE = 77
 
@@ -36,9 +37,10 @@ def draw_rows(generator):
     return rows, np.concatenate([customers, customers[:1].repeat(len(rows) - row_count)])
 
 
-def send_with_loop(tmp_path, local_model):
+def send_with_loop(tmp_path, local_model, program=None):
     client = mock.Mock(**{"transport.state_directory": tmp_path})
-    ReferenceSender(client, local_model, lambda: True).send_if_due(Evaluation(0.5, 0.5, 10), 0)
+    sender = ReferenceSender(client, local_model, lambda: True)
+    sender.send_if_due(Evaluation(0.5, 0.5, 10), 0, program)
     return client.upload_reference.call_args.args[0]
 
 
@@ -126,6 +128,30 @@ def count_disclosures(tmp_path, send_rows, name, has_incomes):
 )
 def test_reference_holds_no_value_that_one_customer_repeats(tmp_path, send_rows, name, has_incomes):
     assert not count_disclosures(tmp_path, send_rows, name, has_incomes)
+
+
+class EmbeddingModel(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.linear, self.embedding = nn.Linear(7, 1), nn.Embedding(100, 1)
+
+    def forward(self, rows):
+        return self.linear(rows) + self.embedding(rows[:, 0].long())
+
+
+def create_row_sender(module):
+    program = export_program(module, torch.zeros(2, 7), module.state_dict())
+    return lambda directory, rows, _: send_with_loop(
+        directory, mock.Mock(take_training_rows=lambda: {"0": rows}), program
+    )
+
+
+def test_reference_holds_a_code_only_if_the_program_can_use_one(tmp_path):
+    send_rows = create_row_sender(nn.Sequential(nn.Linear(7, 4), nn.ReLU(), nn.Linear(4, 1)))
+    for name in REPEATED_VALUES:
+        assert not count_disclosures(tmp_path / name, send_rows, name, has_incomes=False), name
+    send_rows = create_row_sender(EmbeddingModel())
+    assert count_disclosures(tmp_path / "embedding", send_rows, "category", has_incomes=False)
 
 
 @mark_known_issue("without a column that identifies customers, such rows equal those of a category")

@@ -273,7 +273,7 @@ class _MemberLoop:
             self.references.withdraw_if_disallowed()
             if evaluate_candidates:
                 if is_trained:
-                    self.references.send_if_due(evaluation, version)
+                    self.references.send_if_due(evaluation, version, program)
                 with self._explain_replacement(math.inf), request_metric(metric):
                     self._compare_candidate(version)
                     self.challenge.compare_if_due(program, evaluation)

@@ -1,6 +1,7 @@
 """Compare the programs of model files, without PyTorch and without running them."""
 
 import json
+import re
 from collections.abc import Callable
 from pathlib import Path
 
@@ -11,6 +12,11 @@ from layerfair.protocol.stand_in_tasks import decode_program_fields
 _STATE_FILE_NAME = "programs.json"
 _MAX_PROGRAM_COUNT = 4
 _DEFAULT_EPSILON = 1e-5
+# These can turn a float into an index, or tell it from its neighbours.
+_DISCRETE_OPERATOR = re.compile(
+    r"aten\._*(to|type_as|copy|eq|ne|[gl][et]|isin|isclose|bucketize|searchsorted|remainder|fmod|"
+    r"floor|ceil|round|trunc|frac|sign|sin|cos)(?![a-z])|aten\.div_?\.\w+_mode"
+)
 
 
 def normalize_program(text: str) -> str:
@@ -27,6 +33,16 @@ def normalize_program(text: str) -> str:
     except (AttributeError, KeyError, TypeError, ValueError) as error:
         raise InvalidModelError(f"the model's program is malformed: {error!r}") from error
     return json.dumps(fields)
+
+
+def list_continuous_inputs(program: str | None) -> list[str]:
+    """Return the inputs in which `program` cannot use a value as a category's code."""
+    if program is None:
+        return []
+    fields = json.loads(normalize_program(program))
+    if any(_DISCRETE_OPERATOR.match(name) for name, _, _ in fields["operations"].values()):
+        return []
+    return [name for name, dtype, _ in fields["inputs"].values() if "float" in dtype["enum"]]
 
 
 def check_model_definition(

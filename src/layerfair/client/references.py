@@ -10,6 +10,7 @@ from layerfair.client.attachments import list_attachments
 from layerfair.client.comparison import log_failure
 from layerfair.client.errors import ApiError
 from layerfair.client.local_model import LocalModel
+from layerfair.client.programs import list_continuous_inputs
 from layerfair.client.state import PRIVACY_FILE_NAME, StateFile
 from layerfair.errors import ConfigurationError, InvalidModelError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
@@ -46,7 +47,7 @@ class ReferenceSender:
     def _state_file(self) -> StateFile:
         return StateFile(self.client.transport.state_directory, _STATE_FILE_NAME)
 
-    def send_if_due(self, evaluation: Evaluation, version: int) -> None:
+    def send_if_due(self, evaluation: Evaluation, version: int, program: str | None = None) -> None:
         """Call this after the training of `version`, whose evaluation is `evaluation`."""
         if not self.is_allowed() or version < self._next_check_version:
             return
@@ -63,7 +64,7 @@ class ReferenceSender:
                 if not is_outdated and version < sent["version"] + interval:
                     self._next_check_version = version + _MIN_VERSION_COUNT
                     return
-            if (reference := self._build_reference(evaluation)) is None:
+            if (reference := self._build_reference(evaluation, program)) is None:
                 return
             with _suppress_missing_route():
                 self.client.upload_reference(reference)
@@ -87,14 +88,15 @@ class ReferenceSender:
                 with _suppress_missing_route():
                     self.client.delete_reference()
 
-    def _build_reference(self, evaluation: Evaluation) -> Reference | None:
+    def _build_reference(self, evaluation: Evaluation, program: str | None) -> Reference | None:
         try:
             if (path := self._state_file.path.with_name(PRIVACY_FILE_NAME)).exists():
                 raise ConfigurationError(f"{path} shows that its rows have a privacy budget")
             if (rows := self.local_model.take_training_rows()) is None:
                 return None
             output_kind: OutputKind = "values" if evaluation.accuracy is None else "logits"
-            if (reference := build_reference(rows, output_kind)) is None:
+            continuous_names = list_continuous_inputs(program)
+            if (reference := build_reference(rows, output_kind, continuous_names)) is None:
                 raise InvalidModelError(
                     f"its training rows are too wide, or fewer than {MIN_SOURCE_ROW_COUNT} of "
                     "them are distinct"

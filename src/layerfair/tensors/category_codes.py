@@ -41,7 +41,7 @@ def _is_beyond_counts(value: float, others: Floats) -> bool:
     return bool(is_dense and not usual[0] - width <= value <= _MAX_USUAL_RANGE_MULTIPLE * usual[-1])
 
 
-def _is_among_codes(value: float, column: Floats) -> bool:
+def _is_among_codes(value: float, column: Floats, is_continuous: bool) -> bool:
     """Return whether the other values of the sorted, finite `column` make `value` a code."""
     others = column[column != value]
     if len(others) <= (1 - _MIN_UNIVERSAL_SHARE) * len(column):
@@ -51,6 +51,8 @@ def _is_among_codes(value: float, column: Floats) -> bool:
     values, counts = np.unique(column, return_counts=True)
     if len(values) <= _MAX_BRANCH_COUNT and values[0] >= _MAX_SHORT_CODE_MAGNITUDE:
         return True
+    if is_continuous:  # Only the values above, which describe the member, need every bit.
+        return False
     if abs(value) >= _MAX_SHORT_CODE_MAGNITUDE:
         # Unlike amounts, several codes of four digits are each frequent, and together common.
         is_long = values >= _MAX_SHORT_CODE_MAGNITUDE
@@ -68,8 +70,12 @@ def _is_among_codes(value: float, column: Floats) -> bool:
 
 
 class CodeDetector:
-    def __init__(self, columns: Floats) -> None:
-        """`columns` has shape (rows, columns), and distinct rows."""
+    def __init__(self, columns: Floats, is_continuous: bool) -> None:
+        """`columns` has shape (rows, columns), and distinct rows.
+
+        If the model `is_continuous` in them, a rounded value serves as well as a code.
+        """
+        self._is_continuous = is_continuous
         self._columns, self._sorted_columns = columns, np.sort(columns, axis=0)
 
     def find_codes(self, index: int, values: Floats) -> NDArray[np.bool_]:
@@ -84,7 +90,7 @@ class CodeDetector:
         for value in set(values[is_candidate].tolist()):
             is_sentinel = re.fullmatch("9+", f"{abs(value):.0f}") is not None
             is_code[values == value] = is_sentinel or (
-                _is_among_codes(value, column[np.isfinite(column)])
+                _is_among_codes(value, column[np.isfinite(column)], self._is_continuous)
                 and not self._has_one_customer(index, value)
             )
         return is_code

@@ -22,7 +22,7 @@ _MAX_RARE_CODE_MAGNITUDE, _RARE_VALUE_BIT_COUNT = 100, 3
 _MAX_RARE_VALUE_COUNT = QUANTILE_COUNT
 
 
-def compute_quantiles(array: NDArray[Any]) -> NDArray[Any]:
+def compute_quantiles(array: NDArray[Any], is_continuous: bool = False) -> NDArray[Any]:
     """Return a value for each of a column's equal bins, in the dtype of `array`.
 
     It is the bin's median if that is a code that several rows share or not finite, so that
@@ -31,7 +31,7 @@ def compute_quantiles(array: NDArray[Any]) -> NDArray[Any]:
     Rare categories then replace some copies of a column's most frequent value.
     """
     columns = array.reshape(len(array), -1).astype(np.float64)
-    detector, order = CodeDetector(columns), np.argsort(columns, axis=0)
+    detector, order = CodeDetector(columns, is_continuous), np.argsort(columns, axis=0)
     columns = np.take_along_axis(columns, order, axis=0)
     bins = np.array_split(np.arange(len(array)), QUANTILE_COUNT)
     middle_indexes = [indexes[len(indexes) // 2] for indexes in bins]

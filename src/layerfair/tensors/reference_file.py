@@ -5,7 +5,7 @@ It holds no real row and no label. Measurements: journal/long-absence-designs.md
 
 import heapq
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, Literal, cast, get_args
@@ -112,11 +112,16 @@ def index_distinct_rows(rows: Mapping[str, NDArray[Any]]) -> dict[int, int]:
     }
 
 
-def build_reference(rows: Mapping[str, NDArray[Any]], output_kind: OutputKind) -> Reference | None:
+def build_reference(
+    rows: Mapping[str, NDArray[Any]],
+    output_kind: OutputKind,
+    continuous_names: Collection[str] = (),
+) -> Reference | None:
     """Summarize the distinct `rows` with the lowest hashes, which are a random sample.
 
     A repeated row counts once, so that its values never pass for common ones. Return None if
     the distinct rows are too few, or if the file would exceed `MAX_REFERENCE_BYTES`.
+    The inputs in `continuous_names` have no categories' codes.
     """
     row_counts = {name: len(array) for name, array in rows.items()}
     if len(set(row_counts.values())) != 1:
@@ -127,7 +132,8 @@ def build_reference(rows: Mapping[str, NDArray[Any]], output_kind: OutputKind) -
     if len(index_by_hash := index_distinct_rows(rows)) < MIN_SOURCE_ROW_COUNT:
         return None
     indexes = [index_by_hash[key] for key in heapq.nsmallest(MAX_SOURCE_ROW_COUNT, index_by_hash)]
-    return Reference({n: compute_quantiles(a[indexes]) for n, a in rows.items()}, output_kind)
+    quantiles = {n: compute_quantiles(a[indexes], n in continuous_names) for n, a in rows.items()}
+    return Reference(quantiles, output_kind)
 
 
 def encode_reference(reference: Reference) -> bytes:
