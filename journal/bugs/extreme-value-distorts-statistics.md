@@ -11,4 +11,17 @@
   Hiding one such count needs the column's `count`, a bin of its histogram and a frequency withheld too, and clients of 0.5.0 require all of them. Refusing would stop a result for one member's empty cell.
   The difference of two results in one bin has the same cause: a check needs each member's bins after the contributions are deleted, and would refuse any later result in which one new member has a rare category.
   These counts name no member and no value.
+- **Attempt:** Five protections were simulated on the members' counts and means, and none was built. Each column of the table has 300 synthetic federations with lognormal row counts (σ = 1.5) and 40 columns.
+  A column is incomplete at 0.1-100% of the members, on 0.1-100% of their rows, both log-uniform. Members' means vary by 0.3 standard deviations, and k is 5.
+
+| Protection | Its cost | 5 members | 20 | 600 |
+|---|---|---|---|---|
+| Refuse a result with a count of fewer than k members | Refused results | 100% | 100% | 100% |
+| Withhold such a column | Lost columns | 30% | 31% | 24% |
+| Count those rows as present | A result's largest error, as a share of all rows (median) | 26% | 6% | 0.2% |
+| Round the counts to hundreds | Such counts that are 100 or more, and so still show | 55% | 55% | 60% |
+| Limit a member to a third of the mean's weight | Error of the mean in standard deviations, where one member has most rows | 0.09 (in 58% of the federations) | 0.07 (in 14%) | No such member |
+
+  Each either loses the result or makes it differ from that of the pooled rows. Counting missing rows as present would also make `transform` refuse the table of a member that lacks the column.
+
 - **Test:** `tests/tables/test_pooling.py::test_variance_of_too_few_members_is_refused_with_their_ids`

@@ -183,6 +183,6 @@ def read_sheet_columns(sheet: Sheet, request: ColumnRequest) -> Columns:
         raise ConfigurationError(
             f"rows {row_numbers[ends[0]]} to {row_numbers[ends[1]]} are equal and lack the cells "
             "of a record, as if a formula was filled down; delete them or, if they are records, "
-            "write NA for a missing number in the last one"
+            "write NA in the last one, for a missing number or in a column that is not requested"
         )
     return Columns(row_numbers, values, categories, texts, codes)
