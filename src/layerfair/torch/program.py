@@ -252,15 +252,23 @@ def _name_example_inputs(module: nn.Module, example_inputs: ExampleInputs) -> Te
     return name_inputs(module, args, {})
 
 
+def _repeat_rows(inputs: Tensors) -> Tensors:
+    return {n: t.cpu()[torch.arange(MIN_ROW_COUNT) % len(t)] for n, t in inputs.items()}
+
+
+def _encode_program(call: _NamedCall, inputs: Tensors, weights: Tensors) -> str:
+    with torch.enable_grad():
+        content = json.dumps(asdict(_trace_program(call, inputs, weights))).encode()
+    return base64.b64encode(zlib.compress(content, 9)).decode()
+
+
 def _export_program(module: nn.Module, inputs: Tensors, weights: Tensors) -> str:
     """Trace a copy of `module`, and check that the encoded program computes the same."""
-    inputs = {n: t.cpu()[torch.arange(MIN_ROW_COUNT) % len(t)] for n, t in inputs.items()}
+    inputs = _repeat_rows(inputs)
     call = _NamedCall(copy_module(module).cpu(), list(inputs))
     with use_evaluation_mode(call):
         expected = call_module(call.module, {n: tensor.clone() for n, tensor in inputs.items()})
-        with torch.enable_grad():
-            content = json.dumps(asdict(_trace_program(call, inputs, weights))).encode()
-        if len(text := base64.b64encode(zlib.compress(content, 9)).decode()) > _MAX_TEXT_BYTES:
+        if len(text := _encode_program(call, inputs, weights)) > _MAX_TEXT_BYTES:
             raise InvalidModelError(f"it has {len(text)} bytes; the limit is {_MAX_TEXT_BYTES}")
         copies = {name: tensor.detach().cpu().clone() for name, tensor in weights.items()}
         outputs = (program := decode_program(text)).compute_outputs(copies, inputs)
@@ -297,8 +305,11 @@ def _infer_example_inputs(module: nn.Module) -> torch.Tensor:
 def has_program(module: nn.Module, text: str) -> bool:
     """Return whether `module` exports to the program `text`. False if it cannot be exported."""
     with suppress(Exception), preserve_random_state(), warnings.catch_warnings(action="ignore"):
-        inputs = decode_program(text).create_zero_inputs()
-        exported = _export_program(unwrap_module(module), inputs, get_tensors(module))
+        inputs = _repeat_rows(decode_program(text).create_zero_inputs())
+        call = _NamedCall(copy_module(unwrap_module(module)).cpu(), list(inputs))
+        # It is only traced: a collective in a forward pass of one rank would wait for the others.
+        with use_evaluation_mode(call):
+            exported = _encode_program(call, inputs, get_tensors(module))
         return normalize_program(exported) == normalize_program(text)
     return False
 
