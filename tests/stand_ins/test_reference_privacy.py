@@ -1,6 +1,6 @@
 """No reference, from any of its sources, holds a held-out value or one customer's value."""
 
-from itertools import product
+from itertools import cycle, product
 from unittest import mock
 
 import numpy as np
@@ -158,3 +158,15 @@ def test_reference_holds_a_code_only_if_the_program_can_use_one(tmp_path):
 def test_reference_holds_no_category_of_one_unidentified_customer(tmp_path):
     count = count_disclosures(tmp_path, send_client_rows, "category", has_incomes=False)
     check_promise(not count, "the reference has a code that only one customer has")
+
+
+@pytest.mark.parametrize(("row_count", "batch_size"), [(3000, 3000), (300, 300), (20_000, 100)])
+def test_sample_of_a_long_loop_has_recent_rows(row_count, batch_size):
+    model, rows = nn.Linear(2, 1), torch.arange(2.0 * row_count).reshape(-1, 2) / row_count
+    sampler, optimizer = InputSampler(model), torch.optim.SGD(model.parameters(), 0)
+    for index, batch in zip(range(50), cycle(rows.split(batch_size))):
+        with sampler.sample_calls():
+            model(batch + 50 * (index >= 20)).sum().backward()
+            optimizer.step()
+        assert len(sampler.get_rows()["0"]) >= min(row_count, 500, (index + 1) * batch_size)
+    assert sampler.take_rows()["0"].min() >= 50

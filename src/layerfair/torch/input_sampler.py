@@ -30,6 +30,8 @@ from layerfair.torch.step_hooks import watch_optimizers
 _MAX_CALL_COUNT = 256
 _MAX_INSPECTED_ROW_COUNT = 32 * MAX_SOURCE_ROW_COUNT
 _MAX_ROW_BYTES = 1 << 16
+# A sample is renewed after this many trainings, the shortest interval between two references.
+_MAX_SAMPLE_AGE = 8
 
 
 def _list_outputs(result: Any) -> list[torch.Tensor]:
@@ -75,6 +77,8 @@ class InputSampler:
     def __init__(self, module: nn.Module) -> None:
         self._module = module
         self._rows: dict[int, Inputs] = {}
+        self._previous_sample: Inputs = {}
+        self._sample_age, self._has_new_rows = 0, True
         self._layout: dict[str, tuple[Any, ...]] = {}
         self._keys_with_gradient = set[int]()
         self._has_optimizer = self._is_after_other_step = False
@@ -103,6 +107,7 @@ class InputSampler:
     @contextmanager
     def sample_calls(self) -> Iterator[None]:
         """Observe the module's calls inside the block, unless the sample is complete."""
+        self._renew_old_sample()
         is_complete = len(self._rows) >= MAX_SOURCE_ROW_COUNT and self._select_keys()
         if self._problem is not None or is_complete:
             yield
@@ -116,6 +121,15 @@ class InputSampler:
         batches = self._take_batches()
         if not (self._has_optimizer and self._is_after_other_step):
             self._add_batches(batch for batch in batches if not batch.needs_step)
+
+    def _renew_old_sample(self) -> None:
+        """Before a training, set aside a sample that has stopped growing, since rows can change."""
+        self._sample_age += 1
+        is_growing = self._has_new_rows and len(self._rows) < MAX_SOURCE_ROW_COUNT
+        if self._sample_age >= _MAX_SAMPLE_AGE and not is_growing and self._has_enough_rows():
+            self._previous_sample = self._stack_rows()
+            self._clear_sample()
+        self._has_new_rows = False
 
     @contextmanager
     def _record_failure(self) -> Iterator[None]:
@@ -186,6 +200,7 @@ class InputSampler:
             if self._is_after_other_step and not self._has_optimizer:
                 # The other optimizer did not train a copy, so its rows may be held out.
                 self._rows, self._layout, self._keys_with_gradient = {}, {}, set()
+                self._previous_sample = {}
             self._has_optimizer = True
             self._add_batches(self._take_batches())
         self._is_after_other_step = not is_own_step
@@ -221,6 +236,7 @@ class InputSampler:
             raise InvalidModelError("the inputs' names, dtypes or columns differ between batches")
         arrays = {name: convert_to_array(name, tensor) for name, tensor in batch.inputs.items()}
         indexes = index_distinct_rows(arrays)
+        self._has_new_rows |= not indexes.keys() <= self._rows.keys()
         self._rows = {
             key: self._rows.get(key) or {n: np.array(a[indexes[key]]) for n, a in arrays.items()}
             for key in heapq.nsmallest(MAX_SOURCE_ROW_COUNT, self._rows.keys() | indexes.keys())
@@ -238,25 +254,40 @@ class InputSampler:
         keys = [key for key in self._rows if key in self._keys_with_gradient]
         return keys if 2 * len(keys) >= len(self._rows) else []
 
+    def _has_enough_rows(self) -> bool:
+        return len(self._select_keys()) >= MIN_SOURCE_ROW_COUNT
+
+    def _stack_rows(self) -> Inputs:
+        keys = self._select_keys()
+        return {name: np.stack([self._rows[key][name] for key in keys]) for name in self._layout}
+
+    def _clear_sample(self) -> None:
+        self._keys_with_gradient.intersection_update(self._rows)
+        self._rows, self._layout, self._sample_age = {}, {}, 0
+
     def get_rows(self) -> Inputs:
         """Return the sample, or raise InvalidModelError with the reason why there is none."""
+        previous_count = len(next(iter(self._previous_sample.values()), ()))
+        is_small = 2 * len(self._select_keys()) < previous_count or not self._has_enough_rows()
+        if self._problem is None and previous_count and is_small:
+            return self._previous_sample
         if self._problem is not None or not self._rows:
             raise InvalidModelError(
                 self._problem
                 or "the training has not called the module as model(inputs), outside "
                 "torch.compile, with a backward pass through its output and a step of its optimizer"
             )
-        if not (keys := self._select_keys()):
+        if not self._select_keys():
             raise InvalidModelError(
                 "no gradient has reached most of its rows so far, so they may be held out; "
                 "send the training rows with Client.submit_reference"
             )
-        return {name: np.stack([self._rows[key][name] for key in keys]) for name in self._layout}
+        return self._stack_rows()
 
     def take_rows(self) -> Inputs:
         """Like `get_rows`, but start a new sample if this one suffices for a reference."""
         rows = self.get_rows()
-        if len(self._select_keys()) >= MIN_SOURCE_ROW_COUNT:
-            self._keys_with_gradient.intersection_update(self._rows)
-            self._rows, self._layout = {}, {}
+        if rows is not self._previous_sample and self._has_enough_rows():
+            self._clear_sample()
+        self._previous_sample = {}
         return rows
