@@ -99,7 +99,6 @@ def test_sketched_step_has_the_length_of_the_exact_step_with_late_updates():
     assert error < 0.005, f"the lengths differ by {error:.1%}"
 
 
-@mark_known_issue("the mean update's length and the momentum's norm come from the sketch")
 @pytest.mark.slow
 def test_sketched_step_has_the_length_of_the_exact_step_with_correlated_updates():
     size, lengths = 131_072, {}
@@ -112,8 +111,27 @@ def test_sketched_step_has_the_length_of_the_exact_step_with_correlated_updates(
             deltas = 1e-3 * (mean + generator.standard_normal((64, size), np.float32))
             lengths[encoding].append(np.linalg.norm(run_round(aggregator, deltas)))
     error = np.abs(np.divide(lengths["int8"], lengths["float32"]) - 1).max()
-    assert error < 0.02
-    check_promise(error < 0.005, f"the lengths differ by {error:.2%}")
+    assert error < 0.005, f"the lengths differ by {error:.2%}"
+
+
+def test_layer_that_only_late_updates_change_does_not_distort_the_step_size():
+    size, lengths = 131_072, []
+    for encoding in ("int8", "float32"):
+        generator, weights = np.random.default_rng(1), dict.fromkeys(("a.w", "b.w"), np.zeros(size))
+        aggregator = FairAggregator(weights, encodings=Encodings("float32", encoding))
+        trend = generator.standard_normal((2, size), np.float32)
+        for version, update_count in enumerate((64, 1, 64)):
+            deltas = 1e-3 * (trend + generator.standard_normal((64, 2, size), np.float32))
+            deltas[0, 1] = 0
+            updates = [
+                MemberUpdate(f"m{i}", {"a.w": a, "b.w": b}, 0.5, 100, max(0, version - (i > 0)))
+                for i, (a, b) in enumerate(deltas[:update_count])
+            ]
+            evaluations = {update.member_id: Evaluation(0.5, None, 100) for update in updates}
+            previous = aggregator.weights["a.w"]
+            step = aggregator.aggregate(updates, evaluations).weights["a.w"] - previous
+        lengths.append(np.linalg.norm(step))
+    assert lengths[0] == pytest.approx(lengths[1], rel=0.005)
 
 
 @mark_known_issue("squares of values under 1e-18 underflow in the float32 Gram kernels")

@@ -91,7 +91,8 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
     direction_norm = float(rows.norms @ rows.is_direction)
     # Only an update that was trained on the latest version has seen the last step.
     fresh_mean = mean * (rows.ages == 0)
-    scale = compute_length(rows.cosines, fresh_mean) * direction_norm
+    fresh_length = compute_length(rows.cosines, fresh_mean)
+    scale = fresh_length * direction_norm
     # Momentum that outweighs the current updates would overshoot a minimum that they have reached.
     norms[rows.is_direction] = min(direction_norm, mean_length)
     return Assessment(
@@ -109,6 +110,7 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
         typical_norm=max(compute_typical_norm(plan, update_norms, untrusted_ids), weighted_norm),
         alignment=_measure_alignment(rows, fresh_mean),
         alignment_factor=scale and 1 / scale,
+        squared_mean_length=fresh_length**2,
         coverage=coverage,
         live_count=int(is_live.sum()),
         absent_history=absent_history,

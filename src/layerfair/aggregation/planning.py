@@ -118,6 +118,9 @@ def finish_round(
     if assessment.alignment is not None:
         error = math.fsum(solution.momentum_product_error for solution in trainable.values())
         alignment = assessment.alignment + assessment.alignment_factor * error
+        error = math.fsum(solution.squared_mean_error for solution in trainable.values())
+        if (squared_length := assessment.squared_mean_length + error) > 0:
+            alignment *= math.sqrt(assessment.squared_mean_length / squared_length)
         assessment = replace(assessment, alignment=min(1.0, max(-1.0, alignment)))
     step = choose_step(plan.settings, step, assessment, length)
     step_norm = step.applied_size * length

@@ -366,6 +366,8 @@ class Assessment:
     alignment: float | None = None
     # Converts the layers' `momentum_product_error` into a correction of `alignment`.
     alignment_factor: float = 0.0
+    # Of the mean update in `alignment`. The layers' `squared_mean_error` corrects it.
+    squared_mean_length: float = 0.0
     # The result of `compute_coverage`: below 1 while the model can forget overdue members.
     coverage: float = 1.0
     # Live updates that are not outliers.
@@ -431,6 +433,8 @@ class LayerSolution:
     sketched_parts: SketchedParts | None = None
     # The exact inner product of the mean update and the previous direction, minus the sketched one.
     momentum_product_error: float = 0.0
+    # Likewise, of that mean's product with itself.
+    squared_mean_error: float = 0.0
     # The stand-in's part of the summed lengths of the history rows in the direction.
     stand_in_fraction: float = 0.0
 

@@ -82,12 +82,14 @@ def replan_step(
     if previous := measured.step.refinement:
         secants = _extend_secants(previous, measured.products, geometry.norms)
         vectors, products = secants.vectors, secants.products
-        error = _measure_momentum_error(plan, geometry, vectors[0], products[0])
+        momentum_error, mean_error = _measure_errors(plan, geometry, vectors[0], products[0])
         if (cosines := apply_secants(geometry.cosines, vectors, products)) is None:
             return dict.fromkeys(measured.layer_indexes)
         geometry = replace(geometry, cosines=cosines)
         solution = solve_trainable(plan, assessment, geometry, solution.sketched_parts)
-        solution = replace(solution, momentum_product_error=error)
+        solution = replace(
+            solution, momentum_product_error=momentum_error, squared_mean_error=mean_error
+        )
     rounding = plan_rounding(plan, geometry, solution, rounding.min_bit_count, rounding.min_margin)
     step = _plan_refinement(geometry, LayerStep(solution, rounding), previous, secants)
     return _plan_measurement(plan, grams, measured.layer_indexes, step)
@@ -117,16 +119,21 @@ def _plan_measurement(
     return dict.fromkeys(indexes, step)
 
 
-def _measure_momentum_error(
+def _measure_errors(
     plan: RoundPlan, geometry: Geometry, mean: FloatArray, products: FloatArray
-) -> float:
-    """Return `momentum_product_error`, given the exact `products` of `mean` with the unit rows."""
-    if plan.rows[-1].kind != "direction":
-        return 0.0
+) -> tuple[float, float]:
+    """Return `momentum_product_error` and `squared_mean_error`.
+
+    `products` are the exact ones of `mean` with the unit rows.
+    """
+    # If no punctual update changes the layer, `mean` is that of the late ones.
+    is_late = [update.base_version != plan.state.version for update in plan.updates]
+    if plan.rows[-1].kind != "direction" or mean[: len(is_late)][is_late].any():
+        return 0.0, 0.0
     # The assessment's sketch has the exact diagonal.
     factors = invert_norms(compute_norms(geometry.cosines.diagonal(), 1))
-    sketched = (geometry.cosines @ (mean * factors))[-1] * factors[-1]
-    return float((products[-1] - sketched) * geometry.norms[-1])
+    errors = products - (geometry.cosines @ (mean * factors)) * factors
+    return float(errors[-1] * geometry.norms[-1]), float(errors @ mean)
 
 
 def _plan_refinement(
