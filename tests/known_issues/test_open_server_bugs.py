@@ -1,6 +1,5 @@
 """Open bugs of restores, upgrades and clocks. README.md lists them under "Known issues"."""
 
-import random
 from contextlib import closing
 from pathlib import Path
 
@@ -72,15 +71,3 @@ def test_growth_of_a_single_model_is_refused_unless_it_fits(tmp_path):
         body = b'{"retained_versions": 1000000000000}'
         status = RawApi(cluster.admin_kit).request("PATCH", "/v1/admin/settings", body).status
     check_promise(status == 409, f"the change got {status}")
-
-
-@mark_known_issue("the manifest is one JSON document with every value of the metadata")
-def test_manifest_of_a_backup_does_not_hold_all_attachments(tmp_path):
-    path, attachment_bytes = tmp_path / "vocabulary.bin", 1 << 20
-    with start_cluster(tmp_path / "cluster") as cluster:
-        for seed in range(3):
-            path.write_bytes(random.Random(seed).randbytes(attachment_bytes))
-            run_command(cluster.admin_kit, "attachment", "add", path)
-        response = RawApi(cluster.admin_kit).request("PUT", f"/v1/admin/backups/{'a' * 32}")
-    assert response.status == 200
-    check_promise(len(response.body) < attachment_bytes, f"it has {len(response.body)} bytes")

@@ -37,7 +37,10 @@ class Manifest:
     configured_settings: dict[str, Any]
     objects: tuple[ObjectReference, ...]
     entries: tuple[tuple[str, str, int], ...]
-    """(key, value, revision). Revisions give the order in which evaluations arrived."""
+    """(key, value, revision). Revisions give the order in which evaluations arrived.
+
+    From format version 6, a large attachment's value is a pointer to one of `objects`.
+    """
     servers: tuple[ServerAddress, ...] = ()
     """The addresses and revoked certificates. Empty before format version 3."""
 

@@ -29,6 +29,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.models import scope_key
 from layerfair.rounds.records import list_evaluations
 from layerfair.storage.catalog import OBJECT_PREFIX, encode_object_records, list_objects
+from layerfair.storage.large_values import encode_owner_record, find_value_object
 from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.reader import open_reader
@@ -159,8 +160,14 @@ def _is_final_entry(key: str) -> bool:
 
 
 def _list_loaded_values(manifest: Manifest) -> dict[str, bytes]:
-    """Store each evaluation's order of arrival, which its revision has given until now."""
-    values = {key: value.encode() for key, value, _ in manifest.entries}
+    """Store each evaluation's order of arrival, which its revision has given until now.
+
+    Omit the attachments whose objects were lost, so that they can be attached again.
+    """
+    values, stored = {}, {None, *manifest.objects}
+    for key, text, _ in manifest.entries:
+        if find_value_object(value := text.encode()) in stored:
+            values[key] = value
     for name, snapshot in manifest.build_model_snapshots().items():
         for version in {int(entry.key.split("/")[1]) for entry in snapshot.list(keys.EVALUATIONS)}:
             for index, evaluation in enumerate(list_evaluations(snapshot, version)):
@@ -177,6 +184,8 @@ def _iterate_batches(values: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:
             yield batch
             batch, batch_bytes = {}, 0
         batch[key] = values[key]
+        if reference := find_value_object(values[key]):
+            batch |= encode_owner_record(key, reference)
         batch_bytes += len(key) + len(values[key])
     yield batch
 

@@ -24,7 +24,7 @@ from layerfair.rounds.records import (
     get_revisions,
 )
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX
-from layerfair.storage.large_values import OWNER_PREFIX
+from layerfair.storage.large_values import OWNER_PREFIX, LargeValueStore, find_value_object
 from layerfair.storage.network import ShardNetwork
 
 # These describe the machines and the writes in progress, not the training.
@@ -44,6 +44,11 @@ EXCLUDED_PREFIXES = (
 
 def is_excluded(stored_key: str) -> bool:
     return split_stored_key(stored_key)[1].startswith(EXCLUDED_PREFIXES)
+
+
+def _is_attachment(stored_key: str) -> bool:
+    """No revision is ever deleted, so a manifest lists the large ones as objects."""
+    return split_stored_key(stored_key)[1].startswith(keys.ATTACHMENT_CONTENTS)
 
 
 def _awaits_replacement(snapshot: Snapshot) -> bool:
@@ -82,7 +87,7 @@ async def _audit_snapshot(
 
 async def start_backup(
     config: ServerConfig,
-    metadata: MetadataStore,
+    metadata: LargeValueStore,
     network: ShardNetwork,
     backup_id: str,
     origin: Origin,
@@ -99,7 +104,7 @@ async def start_backup(
     hold = Hold(ALL_REVISIONS, 0, credential_name, origin.request_id)
     await _audit_snapshot(metadata, backup_id, hold, origin)
     hold_revision = await metadata.commit(Transaction(puts={hold_key: encode_hold(hold)}))
-    snapshot = await metadata.read(Range("", is_prefix=True))
+    snapshot = await metadata.read_with_pointers(_is_attachment, Range("", is_prefix=True))
     if _awaits_replacement(snapshot):
         await end_backup(metadata, backup_id)
     _refuse_during_replacement(snapshot)
@@ -110,7 +115,8 @@ async def start_backup(
         raise UnavailableError(f"another attempt is starting backup {backup_id}")
 
     published = get_record(snapshot, keys.PUBLISHED, Published)
-    objects = []
+    attachments = (entry.value for entry in snapshot.list("") if _is_attachment(entry.key))
+    objects = list(filter(None, map(find_value_object, attachments)))
     for model in (select_model(snapshot, name) for name in list_model_names(snapshot)):
         checkpoint = await read_checkpoint(network, get_record(model, keys.PUBLISHED, Published))
         objects += list_reachable_objects(model, checkpoint)

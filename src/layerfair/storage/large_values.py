@@ -9,7 +9,7 @@ import asyncio
 import json
 import zlib
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import nullcontext
 from dataclasses import replace
 
@@ -56,6 +56,20 @@ def create_value_id() -> str:
     return create_reference(_VALUE_KIND, 0).object_id
 
 
+def _decode_pointer(pointer: bytes) -> ObjectReference:
+    return decode_json(ObjectReference, pointer.removeprefix(_POINTER_PREFIX))
+
+
+def find_value_object(value: bytes) -> ObjectReference | None:
+    """Return the object that `value` points to, or None if it is no pointer."""
+    return _decode_pointer(value) if value.startswith(_POINTER_PREFIX) else None
+
+
+def encode_owner_record(key: str, reference: ObjectReference) -> dict[str, bytes]:
+    """It must be in the transaction that writes the pointer."""
+    return {OWNER_PREFIX + reference.object_id: key.encode()}
+
+
 class LargeValueStore:
     """Implements `MetadataStore` for values of any size, on top of `backend`."""
 
@@ -68,9 +82,15 @@ class LargeValueStore:
         self._load_lock = asyncio.Lock()
 
     async def read(self, *ranges: Range | str) -> Snapshot:
+        return await self.read_with_pointers(lambda key: False, *ranges)
+
+    async def read_with_pointers(
+        self, is_pointer_kept: Callable[[str], bool], *ranges: Range | str
+    ) -> Snapshot:
+        """Return the pointer instead of a large value, if `is_pointer_kept` accepts its key."""
         snapshot = await self.backend.read(*ranges)
         for entry in snapshot.list(""):
-            if entry.value.startswith(_POINTER_PREFIX):
+            if entry.value.startswith(_POINTER_PREFIX) and not is_pointer_kept(entry.key):
                 snapshot.set_value(entry.key, await self._load_value(entry.value))
         return snapshot
 
@@ -88,7 +108,7 @@ class LargeValueStore:
                 undeclared.append(reference := create_reference(_VALUE_KIND, len(content)))
             contents[reference] = content
             puts[key] = _POINTER_PREFIX + encode_json(reference)
-            puts[OWNER_PREFIX + reference.object_id] = key.encode()
+            puts |= encode_owner_record(key, reference)
             self._cache_value(puts[key], transaction.puts[key])
         declaration = declare_intent(self.backend, *undeclared) if undeclared else None
         async with declaration or nullcontext(Intent((), revision=0)) as intent:
@@ -146,8 +166,7 @@ class LargeValueStore:
     async def _load_value(self, pointer: bytes) -> bytes:
         async with self._load_lock:  # Concurrent readers of a value share one transfer.
             if (value := self._value_by_pointer.pop(pointer, None)) is None:
-                reference = decode_json(ObjectReference, pointer.removeprefix(_POINTER_PREFIX))
-                content = await read_object(self._network, reference)
+                content = await read_object(self._network, _decode_pointer(pointer))
                 value = await asyncio.to_thread(zlib.decompress, content)
             self._cache_value(pointer, value)
         return value
