@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -26,6 +26,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation, reduce_evaluation
 from layerfair.rounds.records import StoredEvaluation, find_record
 from layerfair.rounds.releases.records import Release
+from layerfair.rounds.stand_ins import get_valid_targets
 
 # Even a fall that most members shared delays a promotion for this many release intervals.
 _RECENT_INTERVAL_COUNT = 3
@@ -181,6 +182,28 @@ def check_earlier_falls(
     if result.harm or count <= compute_outlier_limit(len(counted)):
         return result
     harm = f"it was clearly worse for {count} members that have not compared again since"
+    return replace(result, harm=harm)
+
+
+def check_stand_ins(
+    result: ComparisonResult,
+    challenger: Snapshot,
+    champion: Snapshot,
+    uncompared_ids: Set[str],
+    member_count: int,
+) -> ComparisonResult:
+    """Return `result` with a `harm` if too many of `uncompared_ids` lack their stand-in.
+
+    Forgetting those members makes the challenger better for the ones that attend and compare.
+    """
+    protected_ids = uncompared_ids & get_valid_targets(champion).keys()
+    count = len(protected_ids - get_valid_targets(challenger).keys())
+    if result.harm or count <= compute_outlier_limit(member_count):
+        return result
+    harm = (
+        f"it may have forgotten {count} absent members, which have a stand-in only in the champion "
+        "and have not compared the releases"
+    )
     return replace(result, harm=harm)
 
 

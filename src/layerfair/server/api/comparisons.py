@@ -105,7 +105,8 @@ async def put_evaluations(request: web.Request) -> web.Response:
 
 @routes.get("/v1/admin/comparison")
 async def get_comparison(request: web.Request) -> web.Response:
-    models = await _read_models(request, *map(keys.build_range, (keys.COMPARISONS, keys.MEMBERS)))
+    prefixes = (keys.COMPARISONS, keys.MEMBERS, keys.STAND_IN_TARGETS)
+    models = await _read_models(request, keys.PUBLISHED, *map(keys.build_range, prefixes))
     challenger_ids, champion_ids = (
         {m.member_id for m in list_records(snapshot, keys.MEMBERS, Member) if m.revoked_at is None}
         for snapshot in (models.challenger, models.champion)
@@ -116,17 +117,25 @@ async def get_comparison(request: web.Request) -> web.Response:
     current = [item for item in stored if releases and item.is_current(releases)]
     challenger, champion = (get_releases(s).current for s in (models.challenger, models.champion))
     metric = get_primary_metric(models.champion)
+    compared_ids = {item.challenger.member_id for item in current if item.challenger.sample_count}
     outdated = [item for item in stored if not (releases and item.is_current(releases))]
     harmed_ids = (comparisons.list_harmed_ids(items, metric) for items in (current, outdated))
     if (result := comparisons.summarize_comparisons(current, metric)) and releases:
         interval = get_settings(models.challenger).release_interval
         result = comparisons.check_earlier_falls(result, stored, releases, interval)
+        result = comparisons.check_stand_ins(
+            result,
+            models.challenger,
+            models.champion,
+            champion_ids - compared_ids,
+            len(champion_ids),
+        )
     comparison = Comparison(
         champion_name=models.champion_name,
         challenger_release=challenger.number if challenger else None,
         champion_release=champion.number if champion else None,
         eligible_member_count=len(champion_ids),
-        compared_member_count=sum(item.challenger.sample_count > 0 for item in current),
+        compared_member_count=len(compared_ids),
         result=result,
         harmed_member_ids=sorted(chain(*harmed_ids)),
     )
