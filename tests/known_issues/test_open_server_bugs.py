@@ -7,6 +7,7 @@ import psutil
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
 from support.known_issues import check_promise, mark_known_issue
+from support.models import add_model
 from support.raw_api import RawApi
 from support.released import extract_release, open_released_cluster
 
@@ -65,9 +66,14 @@ def test_erased_id_is_in_no_file_of_the_metadata(tmp_path):
     check_promise(not names, f"{names} have the ID")
 
 
-@mark_known_issue("the estimate is an upper bound, so it would refuse deployments that work")
-def test_growth_of_a_single_model_is_refused_unless_it_fits(tmp_path):
+@mark_known_issue("the model `default` has no record that could list its members or retire it")
+def test_default_model_can_be_restricted_and_retired_like_any_other(tmp_path):
     with start_cluster(tmp_path) as cluster:
-        body = b'{"retained_versions": 1000000000000}'
-        status = RawApi(cluster.admin_kit).request("PATCH", "/v1/admin/settings", body).status
-    check_promise(status == 409, f"the change got {status}")
+        add_model(cluster, "successor")
+        admin, path = RawApi(cluster.admin_kit), "/v1/admin/models/default"
+        statuses = {
+            admin.request("PUT", f"{path}/members", b'{"member_ids": ["member-001"]}').status,
+            admin.request("POST", f"{path}/retire").status,
+        }
+    assert statuses <= {204, 409}
+    check_promise(statuses == {204}, f"the requests got {statuses}")

@@ -44,6 +44,8 @@ class ServerHealth:
     has_unverified_shards: bool = False
     """It has not verified every shard since its start, or since it last found damage."""
     free_disk_bytes: int = 0
+    reserved_disk_bytes: int = 0
+    """Its own setting, which can differ between servers."""
     memory_bytes: int = 0
     metadata_bytes: int = 0
     problems: tuple[ServerProblem, ...] = ()

@@ -142,6 +142,7 @@ class HealthMonitor:
             has_unverified_shards=self.maintainer.has_unverified_shards,
             # Figures are rounded, since every peer must decode a report that has changed.
             memory_bytes=self._memory_bytes,
+            reserved_disk_bytes=self.node.config.limits.reserved_disk_bytes,
             free_disk_bytes=_round_size(self._available_disk_bytes // 2**20 * 2**20),
             metadata_bytes=_round_size(self._metadata_bytes),
             disk_latency_seconds=round(self._disk_latency_seconds, 2),

@@ -15,7 +15,6 @@ from layerfair.protocol.stand_in_tasks import MAX_CONCURRENT_MEMBER_BYTES
 from layerfair.rounds import keys
 from layerfair.rounds.model_store import open_model_store
 from layerfair.rounds.models import (
-    MODEL_RANGE,
     list_model_names,
     list_model_records,
     read_all_models,
@@ -58,13 +57,23 @@ class ModelLoad:
 
     def estimate_memory_bytes(self, node: Node) -> int:
         """Of one server: its layers' Gram matrices, a solve and all workers."""
-        layer_count = -(-len(self.schema.layers) // node.table.majority_count)
         worker_count = choose_compute_worker_count(node.config, self.schema)
         return (
-            (2 * layer_count + 4) * self.member_count**2
+            self.count_gram_bytes(node.table.majority_count)
             + worker_count * _WORKER_BYTES
             + self._estimate_stand_in_bytes(node)
         )
+
+    def count_gram_bytes(self, server_count: int) -> int:
+        """Of one of `server_count` servers: its layers' Gram matrices, and a solve."""
+        return (2 * -(-len(self.schema.layers) // server_count) + 4) * self.member_count**2
+
+    def list_min_disk_bytes(self, node: Node) -> list[int]:
+        """Of one server: the retained versions' weights, and one update of every member."""
+        return [
+            self.retained_version_count * get_model_size(self.schema) // node.table.majority_count,
+            self.member_count * get_row_size(self.schema, "int4") // node.table.majority_count,
+        ]
 
     def _estimate_stand_in_bytes(self, node: Node) -> int:
         """Any server may become the coordinator, which runs the stand-in worker."""
@@ -132,7 +141,7 @@ def check_capacity(
             raise UnavailableError(f"{name} has not measured its free disk space yet")
         # What the models store beyond their estimates, such as pinned versions, stays used.
         used_bytes = min(catalog_bytes // table.majority_count, other_disk_bytes + previous_bytes)
-        disk_bytes = health.free_disk_bytes + used_bytes - config.limits.reserved_disk_bytes
+        disk_bytes = health.free_disk_bytes + used_bytes - health.reserved_disk_bytes
         for resource, added_bytes, other_bytes, available_bytes in (
             ("disk space", added.estimate_disk_bytes(node), other_disk_bytes, disk_bytes),
             ("memory", added.estimate_memory_bytes(node), other_memory_bytes, health.memory_bytes),
@@ -148,17 +157,55 @@ def check_capacity(
                 )
 
 
+def _count_required_bytes(before: list[int], after: list[int], available_bytes: int) -> int:
+    """If the model did not fit before, as with unlimited retention, count only what grows."""
+    if sum(before) <= available_bytes:
+        return sum(after)
+    return sum(new for old, new in zip(before, after, strict=True) if new > old)
+
+
+def check_single_model(
+    node: Node, snapshot: Snapshot, load: ModelLoad, previous: ModelLoad
+) -> None:
+    """Raise RequestError if even the least that `load` needs exceeds over a minority of servers.
+
+    It can stop no other model, so the upper bounds of `check_capacity` do not apply.
+    """
+    table, shortages = node.table, []
+    used_bytes = sum(reference.size for reference in list_objects(snapshot)) // table.majority_count
+    disk_needs = [item.list_min_disk_bytes(node) for item in (previous, load)]
+    memory_needs = [[item.count_gram_bytes(table.server_count)] for item in (previous, load)]
+    for index in table.list_up():
+        if not (health := table.get_health(index)).free_disk_bytes:
+            continue  # It has not been measured yet.
+        disk_bytes = max(0, health.free_disk_bytes - health.reserved_disk_bytes) + used_bytes
+        for resource, (before, after), available_bytes in (
+            ("disk space", disk_needs, disk_bytes),
+            ("memory", memory_needs, health.memory_bytes),
+        ):
+            if (count := _count_required_bytes(before, after, available_bytes)) > available_bytes:
+                shortages.append(
+                    f"{_format_bytes(count)} of {resource} on each server, and "
+                    f"{node.config.servers[index].name} has {_format_bytes(available_bytes)}"
+                )
+                break
+    if len(shortages) > table.server_count - table.majority_count:
+        raise RequestError(
+            "conflict",
+            f"the model does not fit: with {load.member_count} members and "
+            f"{load.retained_version_count} retained versions, it needs at least {shortages[0]}",
+        )
+
+
 async def _check_growth(
     node: Node,
     new_ids: Collection[str] = (),
     changes: Mapping[str, Callable[[Snapshot], dict[str, Any]]] | None = None,
 ) -> None:
-    """Refuse a change that makes one of several models larger, unless all of them fit afterwards.
+    """Refuse a change that makes a model larger, unless all models fit afterwards.
 
     `changes` has, by model name, a function that returns the changed fields of its load.
     """
-    if len(list_model_names(await node.metadata.read(MODEL_RANGE), includes_retired=False)) < 2:
-        return
     snapshot = await read_load_records(node)
     before, after = await get_loads(node, snapshot), await get_loads(node, snapshot, new_ids)
     for name in after.keys() & (changes := changes or {}):
@@ -168,8 +215,10 @@ async def _check_growth(
         if load.estimate_disk_bytes(node) > previous.estimate_disk_bytes(
             node
         ) or load.estimate_memory_bytes(node) > previous.estimate_memory_bytes(node):
-            others = [other for key, other in after.items() if key != name]
-            check_capacity(node, snapshot, f"model {name!r}", load, others, previous)
+            if others := [other for key, other in after.items() if key != name]:
+                check_capacity(node, snapshot, f"model {name!r}", load, others, previous)
+            else:
+                check_single_model(node, snapshot, load, previous)
             break  # That check covers the total.
 
 
