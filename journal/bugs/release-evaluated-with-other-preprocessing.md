@@ -10,9 +10,10 @@
 - **Failed or rejected:** Letting the candidate win without a comparison, as after a change of shapes, would release an untested model for any changed file.
   A loop that prepares its rows for each model would need another `evaluate` in every adapter.
   Recording which keys a program reads from the result of `fetch_attachments` would miss a file that it gets in another way, and then compare on the wrong rows.
+- **Same mistake elsewhere:** The comparison of challengers, `update_scorer` and `model release` also counted documents. All now share `select_input_digests`.
 - **Remains:** A restarted loop evaluates the last version before the change on the new rows, because it must train on that version.
   Withholding that score would leave the round without any if all members restart, so it could not commit. References of absent members keep the old preprocessing,
   and a loop that passes another added file in `attachments` skips comparisons (the last case of `test_added_licence_does_not_stop_comparisons` is an expected failure).
   Deleting references after every change would leave absent members unprotected for a changed licence. Both need a record of which files affect the rows.
 - **Tests:** `tests/releases/test_release_exports.py::test_loop_evaluates_no_weights_on_the_rows_of_other_attachments`,
-  `tests/scoring/test_update_scorer.py::test_previous_scorer_is_judged_with_its_own_attachments`.
+  `tests/scoring/test_update_scorer.py::test_previous_scorer_is_judged_with_its_own_attachments`, `tests/releases/test_attachment_names.py`.

@@ -173,6 +173,8 @@ def test_bad_requests_are_refused_with_their_cause(driver, cluster, tmp_path):
     assert put_attachment("scales.json") == (204, b"")
     assert put_attachment("scales.json", api=driver.member)[0] == 403
     assert "one file on Windows" in put_attachment("Scales.json")[1]
+    for name in ("aux.json", "NUL", "Com1.tar.gz", "scales.json."):
+        assert "on Windows could not export" in put_attachment(name)[1]
     assert "every release's export" in put_attachment("readme.MD")[1]
     assert "1 to 64 letters" in put_attachment("..%2Fkit.json")[1]
     assert "is empty" in put_attachment("empty", b"")[1]

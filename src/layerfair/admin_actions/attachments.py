@@ -9,7 +9,13 @@ from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
-from layerfair.protocol.attachments import Attachment, select_digests, validate_attachment_name
+from layerfair.protocol.attachments import (
+    Attachment,
+    is_valid_on_windows,
+    select_digests,
+    select_input_digests,
+    validate_attachment_name,
+)
 from layerfair.protocol.lineage import Lineage
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, find_record, get_record, get_revisions
@@ -66,7 +72,7 @@ def refuse_later_attachments(snapshot: Snapshot, version: int) -> None:
         return
     ranges, revisions = lineage.list_ancestor_ranges(version), list_revisions(snapshot)
     trained_version = next(item[-1] for item in ranges if len(item) > 1)
-    if select_digests(revisions, version) != select_digests(revisions, trained_version):
+    if select_input_digests(revisions, version) != select_input_digests(revisions, trained_version):
         raise RequestError(
             "conflict",
             f"version {version} has the weights of version {trained_version}, which were trained "
@@ -94,6 +100,12 @@ def change_attachment(name: str, content: bytes | None) -> Action:
         if content is None and name not in current:
             raise RequestError(
                 "not_found", f"{name} is not attached; the files are {list(current)}"
+            )
+        if name not in current and not is_valid_on_windows(name):
+            raise RequestError(
+                "invalid_request",
+                f"members on Windows could not export {name}, which is the name of a device or "
+                "ends with '.'; use another name",
             )
         if others := [
             other for other in current if other != name and other.lower() == name.lower()

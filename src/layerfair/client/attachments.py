@@ -1,7 +1,6 @@
 """Download the files that travel with the model."""
 
 import hashlib
-import re
 from collections.abc import Mapping
 from os import PathLike
 
@@ -9,12 +8,16 @@ from layerfair.client.call import Call
 from layerfair.client.errors import ApiError, create_proxy_failure
 from layerfair.client.transport import Transport
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.attachments import Attachment, select_digests, validate_attachment_name
+from layerfair.protocol.attachments import (
+    Attachment,
+    omit_documents,
+    select_digests,
+    select_input_digests,
+    validate_attachment_name,
+)
 from layerfair.protocol.models import DEFAULT_MODEL
 
 _BLOCK_BYTES = 64 * 1024
-# Files for people, which prepare no rows.
-_DOCUMENT_NAME = re.compile(r"(?i)(licen[cs]e|notice|copying)(\.txt)?|.+\.(md|rst|pdf)")
 
 
 def list_attachments(transport: Transport) -> list[Attachment]:
@@ -84,16 +87,13 @@ def check_versions_fit_rows(
         if error.code != "not_found":
             raise
         return  # The servers precede release 0.5.
-    used = select_digests(revisions)
+    used = select_input_digests(revisions)
     if attachments is not None:
         used = {name: hashlib.sha256(content).hexdigest() for name, content in attachments.items()}
+        used = omit_documents(used)
     for description, version in versions.items():
-        digests = select_digests(revisions, version)
-        names = [
-            name
-            for name in (digests if attachments is None else used)
-            if not _DOCUMENT_NAME.fullmatch(name)
-        ]
+        digests = select_input_digests(revisions, version)
+        names = digests if attachments is None else used
         if changed_names := sorted(name for name in names if digests.get(name) != used.get(name)):
             raise ConfigurationError(
                 f"{description} needs rows that are prepared with another {changed_names[0]} than "

@@ -18,7 +18,7 @@ from layerfair.client.random_state import preserve_random_state
 from layerfair.client.releases import Release
 from layerfair.client.staged_tensors import LOCAL_FILE_NAME
 from layerfair.errors import LayerfairError
-from layerfair.protocol.attachments import select_digests
+from layerfair.protocol.attachments import select_input_digests
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.protocol.models import COMPARISON_PATH, DEFAULT_MODEL
 from layerfair.protocol.primary_metric import request_metric
@@ -194,10 +194,10 @@ class LoopComparison:
         self, challenger: Release, champion: Release, champion_client: Client
     ) -> list[str]:
         """The loop's rows are prepared with the latest files, so both releases must have those."""
-        latest = select_digests(revisions := list_attachments(self.client.transport))
+        latest = select_input_digests(revisions := list_attachments(self.client.transport))
         released = (
-            select_digests(revisions, challenger.version),
-            select_digests(list_attachments(champion_client.transport), champion.version),
+            select_input_digests(revisions, challenger.version),
+            select_input_digests(list_attachments(champion_client.transport), champion.version),
         )
         return sorted({name for files in released for name, _ in files.items() ^ latest.items()})
 

@@ -1,7 +1,7 @@
 """Files that travel with a model's versions and releases. See docs/deploying.md."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from typing_extensions import TypedDict
 
@@ -12,6 +12,8 @@ MODEL_NAME, PUBLISHED_NAME = "model.safetensors", "published.safetensors"
 CARD_NAME, REPORT_NAME, DECISION_NAME = "README.md", "report.json", "decision.json"
 CHECKSUMS_NAME = "SHA256SUMS"
 _EXPORT_NAMES = (MODEL_NAME, PUBLISHED_NAME, CARD_NAME, REPORT_NAME, DECISION_NAME, CHECKSUMS_NAME)
+_WINDOWS_INVALID_NAME = re.compile(r"(con|prn|aux|nul|com\d|lpt\d)(\..*)?|.*\.", re.IGNORECASE)
+_DOCUMENT_NAME = re.compile(r"(?i)(licen[cs]e|notice|copying)(\.txt)?|.+\.(md|rst|pdf)")
 
 
 class Attachment(TypedDict):
@@ -38,6 +40,16 @@ def validate_attachment_name(name: str) -> str:
     return name
 
 
+def is_valid_on_windows(name: str) -> bool:
+    """Windows reserves the names of devices, with any extension, and drops a final dot."""
+    return not _WINDOWS_INVALID_NAME.fullmatch(name)
+
+
+def omit_documents(digests: Mapping[str, str]) -> dict[str, str]:
+    """Keep the files that can affect how rows are prepared."""
+    return {name: item for name, item in digests.items() if not _DOCUMENT_NAME.fullmatch(name)}
+
+
 def select_digests(revisions: Iterable[Attachment], version: int | None = None) -> dict[str, str]:
     """Return the digests of the files of `version`, or of the latest files, by name."""
     digests = {
@@ -46,3 +58,10 @@ def select_digests(revisions: Iterable[Attachment], version: int | None = None) 
         if version is None or revision["first_version"] <= version
     }
     return {name: digest for name, digest in digests.items() if digest}
+
+
+def select_input_digests(
+    revisions: Iterable[Attachment], version: int | None = None
+) -> dict[str, str]:
+    """Like `select_digests`, but only the files that can affect how rows are prepared."""
+    return omit_documents(select_digests(revisions, version))

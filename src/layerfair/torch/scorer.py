@@ -17,7 +17,7 @@ from layerfair.client import Client, Release
 from layerfair.client.attachments import download_attachments, list_attachments
 from layerfair.client.state import lock_state
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.attachments import select_digests
+from layerfair.protocol.attachments import select_input_digests
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.primary_metric import describe_metric, resolve_metric_name
 from layerfair.scoring.comparison import Comparison, compare_logits, compute_score
@@ -163,7 +163,8 @@ def _check_latest_attachments(client: Client, release: Release) -> None:
     """Rows that the caller has prepared are probably those of training, with the latest files."""
     revisions = list_attachments(client.transport)
     if changes := (
-        select_digests(revisions).items() ^ select_digests(revisions, release.version).items()
+        select_input_digests(revisions).items()
+        ^ select_input_digests(revisions, release.version).items()
     ):
         raise ConfigurationError(
             f"the attachment {min(changes)[0]} has changed since release {release.number}. Pass "
