@@ -17,7 +17,12 @@ from layerfair.archive.index import ArchiveIndex
 from layerfair.backup.manifest import build_snapshot
 from layerfair.coordinator import erasure
 from layerfair.coordinator.closed_round import _drop_unlisted_members
-from layerfair.coordinator.erased_records import plan_rewrite, rewrite_segment
+from layerfair.coordinator.erased_records import (
+    MEMBER_KEY_PREFIXES,
+    find_named_members,
+    plan_rewrite,
+    rewrite_segment,
+)
 from layerfair.metadata import Transaction
 from layerfair.protocol.receipts import Receipt
 from layerfair.rounds import keys
@@ -150,3 +155,37 @@ def test_escaped_spelling_of_an_id_is_rewritten():
     snapshot = build_snapshot({key: json.dumps(json.loads(encode_json(entry))).encode()})
     (transaction,) = plan_rewrite(snapshot, keys.EVALUATIONS, {entry.member_id: "erased"})
     assert list(transaction.puts) == [keys.build_key(keys.EVALUATIONS, 5, "erased")]
+
+
+@pytest.mark.parametrize("other_count", [0, 5000])
+def test_one_search_finds_every_member_that_the_rounds_name(other_count):
+    record = create_round([0.5, 0.6], 1).record  # It names m0, m1 and absent.
+    snapshot = build_snapshot(
+        {
+            keys.build_key(keys.ROUNDS, 5): encode_json(record),
+            keys.build_key(keys.REJECTIONS, 5): encode_json({"rejected": "member 'quoted' left"}),
+            keys.build_key(keys.UPDATES, "a/b", "unnamed"): b"",
+            keys.build_key(keys.ADMISSIONS, 6, "admitted"): b"",
+            keys.build_key(keys.EVALUATIONS, 5, "evaluating"): b"",
+            keys.build_key(keys.EVALUATIONS, 0, "initial"): b"",
+        }
+    )
+    expected_ids = {"m1", "absent", "rejected", "quoted", "a/b", "admitted", "evaluating"}
+    other_ids = {"initial", "unnamed", "auc", *map(str, range(other_count))}
+    assert find_named_members(snapshot, expected_ids | other_ids) == expected_ids
+
+
+async def test_keys_of_five_thousand_erased_members_are_deleted(store, monkeypatch):
+    async def commit(transaction):
+        return await store.commit(transaction) is not None
+
+    pseudonyms = {f"member-{index}": f"erased-{index}" for index in range(5000)}
+    for prefix in MEMBER_KEY_PREFIXES:
+        puts = {keys.build_key(prefix, member_id): b"1" for member_id in (*pseudonyms, "stayer")}
+        await store.commit(Transaction(puts=puts))
+    eraser = erasure.Eraser(SimpleNamespace(commit=commit))
+    monkeypatch.setattr(eraser, "_read_model", lambda name, *ranges: store.read(*ranges))
+    assert await eraser._rewrite_model("default", True, pseudonyms)
+    snapshot = await store.read(*map(keys.build_range, MEMBER_KEY_PREFIXES))
+    remaining_ids = [keys.parse_last_part(entry.key) for entry in snapshot.list("")]
+    assert remaining_ids == ["stayer"] * len(MEMBER_KEY_PREFIXES)

@@ -1,10 +1,14 @@
 """Find and replace erased members' IDs in a model's records and archives, with no I/O."""
 
 import json
+import re
+import uuid
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Set
 from dataclasses import replace
+from itertools import chain
 from typing import Any
+from urllib.parse import unquote
 
 from pydantic_core import from_json, to_json
 
@@ -36,6 +40,11 @@ ROUND_RECORD_TYPES: dict[str, tuple[Any, str]] = {
     keys.EVALUATIONS: (StoredEvaluation, ""),
 }
 """New rounds take IDs from these, so a training model's are rewritten only in its archive."""
+_SHARED_RECORD_PREFIXES = (keys.ROUNDS, keys.REJECTIONS)  # The others have their member in the key.
+NAMING_RANGES = tuple(
+    keys.build_range(prefix, keys_only=prefix not in _SHARED_RECORD_PREFIXES)
+    for prefix in ROUND_RECORD_TYPES
+)
 OTHER_RECORD_TYPES: dict[str, tuple[Any, str]] = {
     keys.REVOCATIONS: (list[str], "member_ids"),
     keys.DECISION_STATE: (ReleaseState, ""),
@@ -54,16 +63,24 @@ MEMBER_KEY_PREFIXES = (
 )
 """Each has one key per member, which an erasure deletes."""
 FRAME_TYPES = {keys.ARCHIVE: ArchivedRound, keys.RELEASE_ARCHIVE: ArchivedRelease}
+# For more members, searching a record for each ID takes longer than decoding it.
+_MAX_SEARCHED_ID_COUNT = 16
+
+
+def _may_name_members(content: bytes, member_ids: Collection[str]) -> bool:
+    if len(member_ids) > _MAX_SEARCHED_ID_COUNT:
+        return True
+    texts = [text for key in member_ids for text in (key, repr(key))]
+    # A restore writes some records with escapes for the characters outside ASCII.
+    spellings = {*map(to_json, texts), *(json.dumps(text).encode() for text in texts)}
+    return any(spelling[1:-1] in content for spelling in spellings)
 
 
 def _rewrite_record(
     content: bytes, record_type: Any, pseudonyms: Mapping[str, str], field_name: str = ""
 ) -> Any:
     """Return the changed record, or None if `content` names none of the members."""
-    texts = [text for key in pseudonyms for text in (key, repr(key))]
-    # A restore writes some records with escapes for the characters outside ASCII.
-    spellings = {*map(to_json, texts), *(json.dumps(text).encode() for text in texts)}
-    if not any(spelling[1:-1] in content for spelling in spellings):
+    if not _may_name_members(content, pseudonyms):
         return None
     record = decode_json(record_type, content)
     rewritten = replace_member_ids(_fix_tie_order(record, pseudonyms), pseudonyms, field_name)
@@ -107,10 +124,21 @@ def _iterate_rewrites(
             yield entry, record
 
 
-def iterate_naming_keys(
-    snapshot: Snapshot, prefix: str, pseudonyms: Mapping[str, str]
-) -> Iterator[str]:
-    return (entry.key for entry, _ in _iterate_rewrites(snapshot, prefix, pseudonyms))
+def find_named_members(snapshot: Snapshot, member_ids: Set[str]) -> set[str]:
+    """Return those that a snapshot of `NAMING_RANGES` names, apart from the initial evaluations."""
+    entries = chain(snapshot.list(keys.ADMISSIONS), snapshot.list(keys.EVALUATIONS))
+    named_ids = {
+        keys.parse_last_part(e.key) for e in entries if not e.key.startswith(INITIAL_EVALUATIONS)
+    }
+    named_ids.update(unquote(entry.key.split("/")[1]) for entry in snapshot.list(keys.UPDATES))
+    # One rewrite of each record finds all members, by the markers that replace their IDs.
+    marker, remaining_ids = uuid.uuid4().hex, sorted(member_ids - named_ids)
+    markers = {member_id: f"{marker}-{index}-" for index, member_id in enumerate(remaining_ids)}
+    for prefix in _SHARED_RECORD_PREFIXES:
+        for _, record in _iterate_rewrites(snapshot, prefix, markers):
+            indexes = re.findall(rf"{marker}-(\d+)-", encode_json(record).decode())
+            named_ids.update(remaining_ids[int(index)] for index in indexes)
+    return named_ids & member_ids
 
 
 def plan_rewrite(

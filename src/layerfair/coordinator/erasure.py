@@ -6,7 +6,7 @@ pass that finds nothing to rewrite, and nothing to wait for.
 
 import asyncio
 import time
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Container, Iterable, Mapping, Set
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import encode_json
@@ -191,19 +191,18 @@ class Eraser:
     ) -> tuple[set[str], set[str]]:
         """Return the members in the model's history, and those in its other training state."""
         checkpoint = await self._read_latest_checkpoint(name)
-        snapshot = await self._read_model(name, *map(keys.build_range, records.ROUND_RECORD_TYPES))
+        snapshot = await self._read_model(name, *records.NAMING_RANGES)
 
-        def is_named(member_id: str) -> bool:
-            pseudonyms = {member_id: erasures[member_id].pseudonym}
-            return has_member(checkpoint.state, member_id) or any(
-                not key.startswith(records.INITIAL_EVALUATIONS)
-                for prefix in records.ROUND_RECORD_TYPES
-                for key in records.iterate_naming_keys(snapshot, prefix, pseudonyms)
-            )
+        def find_named_members() -> set[str]:
+            named_ids = records.find_named_members(snapshot, erasures.keys())
+            other_ids = erasures.keys() - named_ids
+            if remove_members(checkpoint.state, other_ids) == checkpoint.state:
+                return named_ids
+            return named_ids | {key for key in other_ids if has_member(checkpoint.state, key)}
 
         admitted_ids = {keys.parse_last_part(e.key) for e in snapshot.list(keys.ADMISSIONS)}
         stored_ids = erasures.keys() & (checkpoint.history.keys() | admitted_ids)
-        return stored_ids, await asyncio.to_thread(set, filter(is_named, erasures))
+        return stored_ids, await asyncio.to_thread(find_named_members)
 
     async def _commit_each(self, transactions: Iterable[Transaction]) -> None:
         for transaction in transactions:
@@ -224,14 +223,18 @@ class Eraser:
             rewrites = await asyncio.to_thread(records.plan_rewrite, snapshot, prefix, pseudonyms)
             await self._commit_each(scope_transaction(name, rewrite) for rewrite in rewrites)
             has_changes |= bool(rewrites)
-        own_keys = [
-            keys.build_key(p, key) for p in records.MEMBER_KEY_PREFIXES for key in pseudonyms
-        ]
-        snapshot = await self._read_model(name, *own_keys)
-        if deletes := [key for key in own_keys if snapshot.get(key)]:
+        for prefix in records.MEMBER_KEY_PREFIXES:
+            has_changes |= await self._delete_member_keys(name, prefix, pseudonyms)
+        return has_changes
+
+    async def _delete_member_keys(self, name: str, prefix: str, member_ids: Container[str]) -> bool:
+        """Each prefix has its own transaction, which has room for 5,000 members."""
+        snapshot = await self._read_model(name, keys.build_range(prefix, keys_only=True))
+        entries = snapshot.list(prefix)
+        if deletes := [e.key for e in entries if keys.parse_last_part(e.key) in member_ids]:
             deletion = Transaction(get_revisions(snapshot, *deletes), deletes=deletes)
             await self.term.commit(scope_transaction(name, deletion))
-        return has_changes or bool(deletes)
+        return bool(deletes)
 
     async def _rewrite_archive(self, name: str, key: str, pseudonyms: Mapping[str, str]) -> bool:
         archive = find_record(await self._read_model(name, key), key, Archive) or Archive()
