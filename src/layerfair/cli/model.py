@@ -57,7 +57,7 @@ def list_versions(
 
     print_versions(versions, status["discarded_versions"])
     releases = ReleaseStatus.model_validate(status["releases"])
-    typer.echo("\n" + format_release_status(releases), nl=False)
+    typer.echo("\n" + format_release_status(releases, status["member_count"]), nl=False)
 
 
 def _find_best_release(session: "AdminSession") -> dict[str, Any] | None:

@@ -39,7 +39,7 @@ def _describe_result(result: "MemberResult") -> str:
     )
 
 
-def _list_release_rows(release: "CurrentRelease") -> Iterator[tuple[str, str]]:
+def _list_release_rows(release: "CurrentRelease", member_count: int) -> Iterator[tuple[str, str]]:
     yield (
         "Release",
         f"{release.number} (version {release.version}, SHA-256 {release.digest[:12]}), "
@@ -47,11 +47,15 @@ def _list_release_rows(release: "CurrentRelease") -> Iterator[tuple[str, str]]:
     )
     if headline := release.headline:
         figures, last_known = headline["all_members"], describe_last_known_scores(headline)
+        omitted_count = headline["omitted"]["member_count"] if "omitted" in headline else 0
+        unscored_count = member_count - figures["member_count"] - omitted_count
+        unscored = f"; {unscored_count} of {member_count} members have no such score of this model"
         yield (
             "Its scores",
             f"worst 10% {format_percentage(figures['worst_decile'])}, "
             f"mean {format_percentage(figures['mean'])} ({describe_metric(headline['metric'])})"
-            + (f", with {last_known}" if last_known else ""),
+            + (f", with {last_known}" if last_known else "")
+            + (unscored if unscored_count > 0 else ""),
         )
     if omitted := describe_omitted_members(headline):
         yield "These omit", omitted
@@ -61,9 +65,13 @@ def _list_release_rows(release: "CurrentRelease") -> Iterator[tuple[str, str]]:
         yield "Your scores on it", _describe_result(release.own_result)
 
 
-def format_release_status(status: "ReleaseStatus") -> str:
+def format_release_status(status: "ReleaseStatus", member_count: int) -> str:
     """Return labelled lines, each with its line break."""
-    rows = list(_list_release_rows(status.current)) if status.current else [("Release", "none yet")]
+    rows = (
+        list(_list_release_rows(status.current, member_count))
+        if status.current
+        else [("Release", "none yet")]
+    )
     if last := status.last_candidate:
         text = f"{last.number} (version {last.version}) {_VERBS[last.outcome]}: {last.reason}"
         rows.append(("Last candidate", text))

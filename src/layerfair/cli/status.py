@@ -55,7 +55,7 @@ def show_status(
         f"Committed version  {status.committed_version}\n"
         f"Open round         {status.open_round}, with updates from "
         f"{status.update_count} of {format_count(status.member_count, 'member')}\n"
-        f"{format_release_status(status.releases) if status.releases else ''}"
+        f"{format_release_status(status.releases, status.member_count) if status.releases else ''}"
         f"Servers            {healthy_count} of {len(servers)} healthy; "
         f"{spare_count} more may fail\n"
     )

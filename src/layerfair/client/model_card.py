@@ -82,6 +82,7 @@ tags: [layerfair, federated-learning]
 
 Evaluations: {report["evaluation_count"]}, of which {report["failed_evaluation_count"]} failed.
 {last_known_note}`{REPORT_NAME}` has the whole report.
+Members without a score are in no row. A promotion or a replacement drops absent members' scores.
 
 ## Use
 
