@@ -1,6 +1,5 @@
 """The status says whom a release's figures omit."""
 
-
 import pytest
 
 from layerfair.cli.release_status import format_release_status

@@ -6,7 +6,7 @@ pass that finds nothing to rewrite, and nothing to wait for.
 
 import asyncio
 import time
-from collections.abc import Container, Iterable, Mapping, Set
+from collections.abc import Container, Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import encode_json
@@ -50,6 +50,14 @@ from layerfair.storage.writer import create_memory_source, write_object
 # Finding a member in the recent rounds reads all of them, which can be tens of megabytes.
 _RECHECK_SECONDS = 1800.0
 _PROGRESS_KEYS = (keys.OPEN_ROUND, keys.PUBLISHED, keys.COMMITTED)
+# A paused round is rewritten in one transaction, with four or more operations for each member.
+_MAX_PAUSED_ERASURE_COUNT = 500
+
+
+def _iterate_batches(erasures: Mapping[str, Erasure]) -> Iterator[dict[str, Erasure]]:
+    items = list(erasures.items())
+    for start in range(0, len(items), _MAX_PAUSED_ERASURE_COUNT):
+        yield dict(items[start : start + _MAX_PAUSED_ERASURE_COUNT])
 
 
 def _is_at_rest(snapshot: Snapshot) -> bool:
@@ -90,7 +98,12 @@ class Eraser:
         reasons: dict[str, list[str]] = {member_id: [] for member_id in erasures}
         watched_keys = [keys.ERASURES, keys.MODELS]
         for name in active_names:
-            if await self._rewrite_paused_model(name, erasures):
+            if any(
+                [
+                    await self._rewrite_paused_model(name, batch)
+                    for batch in _iterate_batches(erasures)
+                ]
+            ):
                 return None
             has_history, has_rounds = await self._find_active_members(name, erasures)
             if has_history or has_rounds:
