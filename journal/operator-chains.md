@@ -41,3 +41,8 @@ It omits the metadata's files and the shards, which keep deleted bytes for a whi
 
 Seed 1 passed twice, with 14 steps, 26 killed servers and 148 comparisons of earlier reports, and found no bug. The first run's promotion was refused for lack of a release,
 so the chain now makes one. Seeds 2 to 4 were stopped unfinished after 19 minutes on overloaded cores, without a failure.
+
+## The search of shards
+
+The search for an erased ID first omitted the shards, where compression and stripes can hide it. It now reads them, the spare files and the operator's directory. It also requires that each
+archive segment, checkpoint and large value from before the erasure's end is either in the searched backup or deleted. The test ends the holds of killed commands, and excuses the writes of killed servers, since both expire only after minutes.

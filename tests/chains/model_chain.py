@@ -3,26 +3,35 @@
 import json
 import os
 import random
+import sqlite3
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 from chains.chain import Chain
 from chains.checks import Ledger, get_optional
 from support.cluster import wait_until
+from support.metadata_cluster import read_metadata
 
 from layerfair import Client, Evaluation
 from layerfair.archive.frames import split_frames
+from layerfair.errors import UnavailableError
 from layerfair.protocol.models import DEFAULT_MODEL
+from layerfair.rounds import keys
+from layerfair.storage.catalog import INTENT_PREFIX
 
 _TIMEOUT_SECONDS = 180
 _ERASABLE_PREFIX = "zzyzx-"
 _EVALUATION = Evaluation(loss=0.5, accuracy=0.8, sample_count=100)
-# These keep deleted bytes for a while. A backup has their current content.
-_UNSEARCHED_DIRECTORIES = {"metadata", "shards-v1", "spare-shards"}
+# The manual leaves the ID in these. A backup has the metadata's current content.
+_UNSEARCHED_DIRECTORIES = {"metadata", "members", "invitations"}
+_SHARD_DIRECTORY_NAME = "shards-v1"
+# These can name members, and a search of a shard would miss a compressed or divided ID.
+_RECORD_KINDS = ("archive-", "checkpoint-", "value-")
 
 
 def _mask_id(member_id):
@@ -34,6 +43,16 @@ def _summarize_report(report):
     members = sorted((_mask_id(key), json.dumps(row)) for key, row in report["members"].items())
     updates = sorted((_mask_id(item["member_id"]), item["update_id"]) for item in report["updates"])
     return report["digest"], report["headline"], members, updates
+
+
+def _get_object_id(shard_path):
+    return shard_path.name.partition(".")[0]
+
+
+def _iterate_files(root):
+    for directory, names, file_names in os.walk(root):
+        names[:] = set(names) - _UNSEARCHED_DIRECTORIES
+        yield from (Path(directory, name) for name in file_names)
 
 
 class _MaskingLedger(Ledger):
@@ -186,15 +205,24 @@ class ModelChain(Chain):
             return all(e["finished_at"] for e in self._fetch_json("/v1/admin/erasures")["erasures"])
 
         wait_until(are_erasures_finished, _TIMEOUT_SECONDS, interval=1)
+        earlier_ids = {_get_object_id(path) for path in self._list_shard_paths()}
+        earlier_ids -= self._list_intent_ids()
         for name in training_names:
             self._run_with_kit("cluster", "resume", "--model", name)
         self._train_models()  # No later round may name them again.
         self.take_backup(generator)
-        assert self._list_naming_parts(self._read_backup(self.backups[-1].directory)) == []
+        backup_contents = self._read_backup(self.backups[-1].directory)
+        assert self._list_naming_parts(backup_contents) == []
+        self._release_backup_holds()
+        # An earlier record is either in the searched backup, or must be deleted.
+        stale_ids = {key for key in earlier_ids if key.startswith(_RECORD_KINDS)}
+        stale_ids -= backup_contents.keys()
         wait_until(lambda: not self._list_naming_parts(self._read_responses()), 60, interval=1)
-        with suppress(TimeoutError):
-            wait_until(lambda: not self._list_naming_files(), _TIMEOUT_SECONDS, interval=1)
-        assert self._list_naming_files() == []
+        try:
+            wait_until(lambda: not self._list_naming_files(stale_ids), _TIMEOUT_SECONDS, interval=1)
+        except TimeoutError:
+            assert self._list_naming_files(stale_ids) == []
+        self.counts["verified stale objects"] += len(stale_ids)
         self.counts["verified erasures"] += len(self.erased_ids)
 
     def _list_naming_parts(self, contents):
@@ -205,15 +233,43 @@ class ModelChain(Chain):
             if member_id.encode() in content
         ]
 
-    def _list_naming_files(self):
+    def _read_metadata(self):
+        """Read through any server, since others may be restarting."""
+
+        def read_any_server():
+            for server in self.servers:
+                with suppress(UnavailableError, OSError, sqlite3.Error):
+                    return read_metadata(SimpleNamespace(servers=[server]))
+            return None
+
+        return wait_until(read_any_server, _TIMEOUT_SECONDS, interval=1)
+
+    def _release_backup_holds(self):
+        """A killed command leaves its hold for 15 minutes."""
+        with self._open_transport() as transport:
+            for entry in self._read_metadata().list(keys.HOLDS):
+                path = f"/v1/admin/backups/{keys.parse_last_part(entry.key)}"
+                transport.request_bytes("DELETE", path)
+
+    def _list_shard_paths(self):
+        directories = (server.data_directory / _SHARD_DIRECTORY_NAME for server in self.servers)
+        return [path for directory in directories for path in _iterate_files(directory)]
+
+    def _list_naming_files(self, stale_ids):
+        """Search the servers' and the operator's directories, and list shards of `stale_ids`."""
         contents = {}
-        for server in self.servers:
-            for directory, names, file_names in os.walk(server.config.directory):
-                names[:] = set(names) - _UNSEARCHED_DIRECTORIES
-                for path in (Path(directory, name) for name in file_names):
-                    with suppress(FileNotFoundError):
-                        contents[path] = os.fsencode(path) + path.read_bytes()
-        return self._list_naming_parts(contents)
+        for directory in (self.directory, *(server.config.directory for server in self.servers)):
+            for path in _iterate_files(directory):
+                with suppress(FileNotFoundError):
+                    contents[path] = os.fsencode(path) + path.read_bytes()
+        found = self._list_naming_parts(contents)
+        found += [(path, "stale") for path in contents if _get_object_id(path) in stale_ids]
+        intent_ids = self._list_intent_ids()
+        return [item for item in found if _get_object_id(item[0]) not in intent_ids]
+
+    def _list_intent_ids(self):
+        """The write of a killed server is aborted only after five minutes."""
+        return {keys.parse_last_part(e.key) for e in self._read_metadata().list(INTENT_PREFIX)}
 
     def _read_backup(self, directory):
         entries = json.loads((directory / "backup.json").read_bytes())["entries"]
