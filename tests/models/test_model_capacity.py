@@ -128,7 +128,7 @@ def test_each_server_is_checked_with_its_own_reserve(monkeypatch, reports, expec
     [
         ([create_report(2)] * 3, (10, 10), (3000, 10), None),  # Only the upper bound exceeds 1 GB.
         ([create_report(2)] * 3, (10, 10), (5000, 10), "disk space"),
-        ([create_report(2)] * 3, (3000, 10), (3000, 200), "disk space"),
+        ([create_report(2)] * 3, (3000, 10), (3000, 600), "disk space"),
         ([create_report(2)] * 3, (10, HUGE_COUNT), (11, HUGE_COUNT), None),
         ([create_report(2)] * 3, (10, HUGE_COUNT), (5000, HUGE_COUNT), "disk space"),
         ([create_report(0.5), *[create_report(9)] * 2], (10, 10), (5000, 10), None),

@@ -68,12 +68,9 @@ class ModelLoad:
         """Of one of `server_count` servers: its layers' Gram matrices, and a solve."""
         return (2 * -(-len(self.schema.layers) // server_count) + 4) * self.member_count**2
 
-    def list_min_disk_bytes(self, node: Node) -> list[int]:
-        """Of one server: the retained versions' weights, and one update of every member."""
-        return [
-            self.retained_version_count * get_model_size(self.schema) // node.table.majority_count,
-            self.member_count * get_row_size(self.schema, "int4") // node.table.majority_count,
-        ]
+    def count_update_bytes(self) -> int:
+        """Of one update of every member."""
+        return self.member_count * get_row_size(self.schema, "int4")
 
     def _estimate_stand_in_bytes(self, node: Node) -> int:
         """Any server may become the coordinator, which runs the stand-in worker."""
@@ -157,11 +154,11 @@ def check_capacity(
                 )
 
 
-def _count_required_bytes(before: list[int], after: list[int], available_bytes: int) -> int:
-    """If the model did not fit before, as with unlimited retention, count only what grows."""
-    if sum(before) <= available_bytes:
-        return sum(after)
-    return sum(new for old, new in zip(before, after, strict=True) if new > old)
+def _count_min_disk_bytes(load: ModelLoad, previous: ModelLoad) -> int:
+    """Count only what the change requests. A deployment works until its retention fills a disk."""
+    if load.retained_version_count > previous.retained_version_count:
+        return load.retained_version_count * get_model_size(load.schema)
+    return load.count_update_bytes()
 
 
 def check_single_model(
@@ -173,17 +170,17 @@ def check_single_model(
     """
     table, shortages = node.table, []
     used_bytes = sum(reference.size for reference in list_objects(snapshot)) // table.majority_count
-    disk_needs = [item.list_min_disk_bytes(node) for item in (previous, load)]
-    memory_needs = [[item.count_gram_bytes(table.server_count)] for item in (previous, load)]
+    min_disk_bytes = _count_min_disk_bytes(load, previous) // table.majority_count
+    min_memory_bytes = load.count_gram_bytes(table.server_count)
     for index in table.list_up():
         if not (health := table.get_health(index)).free_disk_bytes:
             continue  # It has not been measured yet.
         disk_bytes = max(0, health.free_disk_bytes - health.reserved_disk_bytes) + used_bytes
-        for resource, (before, after), available_bytes in (
-            ("disk space", disk_needs, disk_bytes),
-            ("memory", memory_needs, health.memory_bytes),
+        for resource, count, available_bytes in (
+            ("disk space", min_disk_bytes, disk_bytes),
+            ("memory", min_memory_bytes, health.memory_bytes),
         ):
-            if (count := _count_required_bytes(before, after, available_bytes)) > available_bytes:
+            if count > available_bytes:
                 shortages.append(
                     f"{_format_bytes(count)} of {resource} on each server, and "
                     f"{node.config.servers[index].name} has {_format_bytes(available_bytes)}"
