@@ -14,7 +14,7 @@ from layerfair.client.download import view_model
 from layerfair.errors import InvalidModelError
 from layerfair.tensors.model_file import import_model
 from layerfair.torch.module_copy import copy_module
-from layerfair.torch.program import decode_program
+from layerfair.torch.program import decode_program, has_program
 from layerfair.torch.worker.forward import open_module_forward, open_program_forward
 
 pytestmark = pytest.mark.slow  # The first export imports the compiler.
@@ -272,3 +272,13 @@ def test_model_that_cannot_be_exported_fails_only_with_example_inputs(tmp_path):
         assert publish_model(tmp_path, module, **options).program is None
         with pytest.raises(InvalidModelError, match="cannot export the model's program"):
             publish_model(tmp_path, module, example_inputs=torch.ones(1, 8), **options)
+
+
+def test_hooks_of_opacus_do_not_change_a_program(tmp_path):
+    opacus, module = pytest.importorskip("opacus"), nn.Sequential(nn.Linear(5, 5), nn.Linear(5, 1))
+    expected = publish_model(tmp_path, module).program
+    wrapped = opacus.GradSampleModule(module)
+    assert publish_model(tmp_path, wrapped).program == expected
+    assert has_program(wrapped, expected)
+    wrapped(torch.ones(3, 5, requires_grad=True)).sum().backward()
+    assert len(module[0].weight.grad_sample) == 3

@@ -252,6 +252,15 @@ def _name_example_inputs(module: nn.Module, example_inputs: ExampleInputs) -> Te
     return name_inputs(module, args, {})
 
 
+def _copy_without_opacus(module: nn.Module) -> nn.Module:
+    """Opacus's hooks add operators to a trace, and fail in a backward pass in evaluation mode."""
+    copy = copy_module(unwrap_module(module)).cpu()
+    for layer in copy.modules():
+        for handle in vars(layer).get("autograd_grad_sample_hooks", ()):
+            handle.remove()
+    return copy
+
+
 def _repeat_rows(inputs: Tensors) -> Tensors:
     return {n: t.cpu()[torch.arange(MIN_ROW_COUNT) % len(t)] for n, t in inputs.items()}
 
@@ -265,7 +274,7 @@ def _encode_program(call: _NamedCall, inputs: Tensors, weights: Tensors) -> str:
 def _export_program(module: nn.Module, inputs: Tensors, weights: Tensors) -> str:
     """Trace a copy of `module`, and check that the encoded program computes the same."""
     inputs = _repeat_rows(inputs)
-    call = _NamedCall(copy_module(module).cpu(), list(inputs))
+    call = _NamedCall(_copy_without_opacus(module), list(inputs))
     with use_evaluation_mode(call):
         expected = call_module(call.module, {n: tensor.clone() for n, tensor in inputs.items()})
         if len(text := _encode_program(call, inputs, weights)) > _MAX_TEXT_BYTES:
@@ -306,7 +315,7 @@ def has_program(module: nn.Module, text: str) -> bool:
     """Return whether `module` exports to the program `text`. False if it cannot be exported."""
     with suppress(Exception), preserve_random_state(), warnings.catch_warnings(action="ignore"):
         inputs = _repeat_rows(decode_program(text).create_zero_inputs())
-        call = _NamedCall(copy_module(unwrap_module(module)).cpu(), list(inputs))
+        call = _NamedCall(_copy_without_opacus(module), list(inputs))
         # It is only traced: a collective in a forward pass of one rank would wait for the others.
         with use_evaluation_mode(call):
             exported = _encode_program(call, inputs, get_tensors(module))
