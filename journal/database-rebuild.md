@@ -34,7 +34,7 @@ A log whose end is damaged is not rewritten before the disk's check has seen tha
 **Placeholder.** The leader's own file has no intact predecessor. If etcd crashes on it, the intact servers can lack a majority to replace it.
 The server then rebuilds from its checkpoint without any key. An extra bucket marks that file, and every snapshot of it, as malformed.
 
-**Well-formed copies** are rebuilt only after ten failed repairs of their keys, since a replay of a repair's transactions would fail on the intact keys.
+**Well-formed copies** are rebuilt only after ten failed repairs of their keys, since a repair needs no operator.
 The damaged servers then differ from the rebuilt one, and an operator discards them.
 
 A rejoin discards the log and the earlier file. So a damaged server rejoins only once a peer has applied a barrier, and has then walked its file and found it well-formed.

@@ -4,6 +4,7 @@ from base64 import b64encode
 
 import pytest
 
+from layerfair.supervisor.comparison import _check_digests
 from layerfair.supervisor.comparison_decision import (
     DigestResult,
     Evidence,
@@ -20,7 +21,9 @@ MATCH, MISMATCH = {"digest_result": DigestResult.MATCH}, {"digest_result": Diges
 DISSENTER = {"stored_dissenter_names": ("c",)}
 
 
-def get_comparison(relation_names, copy_names, database_state="verified", **fields):
+def get_comparison(
+    relation_names, copy_names, database_state="verified", discarded_names="", **fields
+):
     """`relation_names` are those to b and, unless that is absent, to c."""
     relations = {n: Relation[item] for n, item in zip("bc", relation_names.split(), strict=False)}
     reports = {
@@ -30,6 +33,7 @@ def get_comparison(relation_names, copy_names, database_state="verified", **fiel
             is_etcd_running=True,
             database_state=database_state,
             is_database_malformed=relations[name] is Relation.SAME_AS_MALFORMED,
+            is_database_discarded=name in discarded_names,
         )
         for name in relations
     }
@@ -69,6 +73,14 @@ def get_comparison(relation_names, copy_names, database_state="verified", **fiel
         ("EQUAL EQUAL", "a", {}, "AGREED", True),
         ("EQUAL SAME_REVISIONS", "a", {}, "UNVERIFIED_COPY", False),
         ("CORRUPT_THERE", "a", {}, "UNVERIFIED_COPY", False),
+        ("CORRUPT_THERE CORRUPT_THERE", "", {}, "AGREED", True),
+        ("CORRUPT_THERE CORRUPT_THERE", "a", {}, "UNVERIFIED_COPY", False),
+        ("CORRUPT_THERE CORRUPT_THERE", "a", MATCH, "AGREED", True),
+        ("CORRUPT_THERE CORRUPT_THERE", "a", MISMATCH, "UNVERIFIED_COPY", False),
+        ("CORRUPT_THERE CORRUPT_THERE", "a", {"discarded_names": "bc"}, "AGREED", True),
+        ("EQUAL SAME_AS_MALFORMED", "ac", MISMATCH, "UNVERIFIED_COPY", False),
+        ("EQUAL CORRUPT_THERE", "bc", MISMATCH, "UNVERIFIED_COPY", False),
+        ("EQUAL CORRUPT_THERE", "b", MISMATCH | {"discarded_names": "c"}, "AGREED", True),
         ("SAME_AS_MALFORMED SAME_AS_MALFORMED", "a", {}, "UNKNOWN", False),
         ("SAME_AS_MALFORMED SAME_AS_MALFORMED", "a", MATCH, "AGREED", True),
         ("SAME_AS_MALFORMED SAME_AS_MALFORMED", "a", MISMATCH, "UNVERIFIED_COPY", False),
@@ -123,3 +135,23 @@ def test_missing_revision_or_previous_entry_ends_the_digest(revision, version):
 def test_no_key_is_repaired_while_a_database_could_not_be_compared():
     assert get_comparison("EQUAL EQUAL", "abc", **MISMATCH).has_only_damaged_copies
     assert not get_comparison("EQUAL SAME_REVISIONS", "ab", **MISMATCH).has_only_damaged_copies
+
+
+def test_unverifiable_copy_of_a_damaged_database_is_repaired_or_rebuilt():
+    assert get_comparison("CORRUPT_THERE CORRUPT_THERE", "a").has_only_damaged_copies
+    assert not get_comparison("CORRUPT_THERE", "a").has_only_damaged_copies
+
+
+@pytest.mark.parametrize(("own_inode", "peer_value"), [(None, 0), (7, 9)])
+async def test_digest_of_a_damaged_peer_counts_only_for_a_new_copy(
+    monkeypatch, own_inode, peer_value
+):
+    async def compute_zero(*_):
+        return 0
+
+    monkeypatch.setattr("layerfair.supervisor.comparison.compute_digest_value", compute_zero)
+    digest = ContentDigest(6, peer_value, 1)
+    report = PeerReport(server_name="b", record=None, is_etcd_running=True, content_digest=digest)
+    evidence = Evidence("a", ("b", "c"), {"b": report}, {"b": Relation.CORRUPT_THERE})
+    result = await _check_digests(None, evidence, ContentDigest(5, 0, own_inode))
+    assert result is DigestResult.MATCH

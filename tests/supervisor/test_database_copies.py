@@ -617,6 +617,25 @@ async def test_repair_keeps_the_order_and_equality_of_revisions(start_metadata_c
     assert list_discarded(servers) == []
 
 
+async def test_repair_also_succeeds_on_an_intact_database(start_metadata_cluster):
+    """A member that replays it would otherwise miss a revision, and fail later transactions."""
+    async with connect_to_member((await start_metadata_cluster(2)).servers[0]) as member:
+
+        async def read_entry(key):
+            return {entry.key: entry async for entry in scan_entries(member)}[key]
+
+        original = await read_entry(b"version")
+        changes = [  # The damage has changed the name of the key.
+            KeyChange(b"version", None, original),
+            KeyChange(b"versiom", original._replace(key=b"versiom"), None),
+        ]
+        assert await apply_changes(member, changes)
+        assert (await read_entry(b"version")).value == original.value
+        await member.commit(Transaction(puts={"version": b"2"}))
+        assert not await apply_changes(member, changes)
+        assert (await read_entry(b"version")).value == b"2"
+
+
 async def test_copy_confirms_no_read_of_its_running_source(start_metadata_cluster):
     async def is_log_constant():
         index = await read_raft_index(damaged)

@@ -100,6 +100,8 @@ async def _check_digests(
     store: EtcdStore, evidence: Evidence, own_digest: ContentDigest | None
 ) -> DigestResult:
     names = evidence.list_peers(*SIMILAR, Relation.SAME_AS_MALFORMED)
+    if not (own_digest and own_digest.inode):  # The source may be one of those.
+        names += evidence.list_peers(Relation.CORRUPT_THERE)
     reported = (evidence.reports[name].content_digest for name in names)
     digests, local_values = [digest for digest in (own_digest, *reported) if digest], {}
     for revision in {digest.revision for digest in digests}:

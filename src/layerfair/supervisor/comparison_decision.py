@@ -55,7 +55,7 @@ class Comparison:
     is_content_verified: bool = False
     """By an independent majority, by a digest, or since no other database remains."""
     has_only_damaged_copies: bool = False
-    """The database fails a digest, and every other database that remains equals it."""
+    """It fails a digest or may have a damaged source. Every other one equals it, or is damaged."""
 
 
 @dataclass(frozen=True)
@@ -101,6 +101,18 @@ class Evidence:
         has_other_evidence = self.list_peers(*SIMILAR, *_SETTLED)
         return bool(self.list_peers(Relation.SAME_AS_MALFORMED)) and not has_other_evidence
 
+    def may_have_damaged_source(self) -> bool:
+        """Return whether a copy can have the damage of a peer, although its file is well-formed.
+
+        It can even differ from that peer, whose etcd has indexed the keys before the damage.
+        """
+        corrupt_names = self.list_peers(Relation.CORRUPT_THERE)
+        return self.has_similar_copy() and any(
+            (report.is_database_malformed or name in corrupt_names)
+            and not report.is_database_discarded
+            for name, report in self.reports.items()
+        )
+
     def needs_digest_check(self) -> bool:
         if self.is_similar_only_to_malformed():
             return True
@@ -144,8 +156,9 @@ def decide_comparison(evidence: Evidence) -> Comparison:
     )
     damaged_names = evidence.list_peers(Relation.CORRUPT_THERE, Relation.SAME_AS_MALFORMED)
     differing_names = tuple(sorted(mismatched_names.union(damaged_names)))
+    is_unverifiable = evidence.may_have_damaged_source() and not _list_unsettled_peers(evidence)
     has_only_damaged_copies = (
-        evidence.digest_result is DigestResult.MISMATCH
+        (evidence.digest_result is DigestResult.MISMATCH or is_unverifiable)
         and outcome is Outcome.UNVERIFIED_COPY
         and not evidence.list_peers(Relation.SAME_REVISIONS)  # That database may be intact.
     )
@@ -191,7 +204,8 @@ def _is_content_verified(evidence: Evidence) -> bool:
         return True
     if len(evidence.list_peers(Relation.EQUAL)) == len(evidence.peer_names):
         return evidence.digest_result is not DigestResult.MISMATCH
-    return not (evidence.is_similar_only_to_malformed() or _list_unsettled_peers(evidence))
+    is_suspect = evidence.is_similar_only_to_malformed() or evidence.may_have_damaged_source()
+    return not (is_suspect or _list_unsettled_peers(evidence))
 
 
 def _decide_outcome(evidence: Evidence, has_mismatch: bool) -> Outcome:

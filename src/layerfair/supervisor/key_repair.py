@@ -16,7 +16,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from layerfair._support.files import sync_path
 from layerfair.config import ServerConfig
@@ -118,10 +118,11 @@ async def _commit_entries(
     revisions: Mapping[bytes, int],
     puts: Mapping[bytes, bytes],
     deletes: Iterable[bytes] = (),
+    relation: Literal["EQUAL", "LESS"] = "EQUAL",
 ) -> bool:
     """Return whether the keys had `revisions`. Unlike `commit`, this takes any bytes as stored."""
     comparisons = [
-        {"key": _encode_bytes(key), "target": "MOD", "mod_revision": str(revision)}
+        {"key": _encode_bytes(key), "target": "MOD", "result": relation, "mod_revision": revision}
         for key, revision in revisions.items()
     ]
     operations = [{"request_delete_range": {"key": _encode_bytes(key)}} for key in deletes] + [
@@ -136,15 +137,19 @@ async def apply_changes(store: EtcdStore, changes: Sequence[KeyChange]) -> bool:
     """Delete first: a put takes counters from the entry before it, on which members can differ.
 
     The digests keep the original entries until the second step, so nothing is served in between.
+    Both steps also succeed on an intact database, which may replay them from the Raft log.
     """
-    revisions = {change.key: change.current.revision for change in changes if change.current}
+    revision_limits = {
+        change.key: 1 + max(entry.revision for entry in (change.current, change.original) if entry)
+        for change in changes
+    }
     originals = [change.original for change in changes if change.original]
     order = {_encode_bytes(entry.key): entry.revision for entry in originals}
     puts = {entry.key: entry.value for entry in originals}
     # The digests count the events before `REPAIR_KEY` as replacing damaged entries.
     markers = {_ORDER_KEY: json.dumps(order).encode(), REPAIR_KEY: b"%d" % sum_hashes(originals)}
     return await _commit_entries(
-        store, revisions, {REPAIR_KEY: b"0"}, revisions
+        store, revision_limits, {REPAIR_KEY: b"0"}, revision_limits, "LESS"
     ) and await _commit_entries(store, dict.fromkeys([*puts, _ORDER_KEY], 0), puts | markers)
 
 

@@ -99,6 +99,8 @@ class PeerReport(_PeerMessage):
     database_state: DatabaseState = "verified"
     is_database_malformed: bool | None = False
     """None until the running member's current file has been checked."""
+    is_database_discarded: bool = False
+    """An operator has given it up. It then counts as malformed too."""
     is_database_copy: bool = False
     """It may have come in a snapshot, and is no independent vote in a comparison."""
     dissenter_names: tuple[str, ...] = ()

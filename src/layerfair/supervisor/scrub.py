@@ -102,7 +102,7 @@ class Scrubber:
             self._condition.is_comparison_due = False
             inode, comparison = await self._compare_databases()
             outcome, is_new = comparison.outcome, not self.first_verified.is_set()
-            # A replay of another server's repair would fail on the intact keys, so that goes first.
+            # A repair goes first, since the dispute that follows a rebuild needs an operator.
             failed_repair_count = (
                 failed_repair_count + 1 if comparison.has_only_damaged_copies else 0
             )

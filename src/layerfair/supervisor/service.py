@@ -54,7 +54,7 @@ from layerfair.supervisor.etcd_versions import (
     read_disk_version,
     save_disk_version,
 )
-from layerfair.supervisor.file_scrub import DatabaseCheck
+from layerfair.supervisor.file_scrub import DatabaseCheck, get_discard_marker_path
 from layerfair.supervisor.key_repair import (
     repair_keys_before_snapshot,
     retain_database,
@@ -150,6 +150,7 @@ class _Supervisor:
         is_malformed = True if self._damage == CORRUPTION or self._disk.database_damage else None
         if scrubber := self._scrubber:
             is_malformed = scrubber.file_check.is_malformed()
+        marker_path = get_discard_marker_path(self._config)
         return PeerReport(
             deployment_id=self._peers.deployment_id,
             server_name=self._config.address.name,
@@ -160,6 +161,7 @@ class _Supervisor:
             last_entry=(0, 0) if self._disk.is_log_unread else self._disk.get_last_entry(),
             database_state=self._scrubber.database_state if self._scrubber else "unverified",
             is_database_malformed=is_malformed,
+            is_database_discarded=bool(is_malformed) and os.path.exists(marker_path),
             is_database_copy=scrubber.provenance.is_copy() if scrubber else False,
             dissenter_names=scrubber.provenance.dissenter_names if scrubber else (),
             replaced_addresses=self._peers.list_replaced_addresses(),
