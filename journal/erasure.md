@@ -24,6 +24,8 @@ A restore must recognize an erased member without its name. A hash of the ID wou
 
 Not measured: the rewrite of a large archive.
 
+The ID also stayed in [the metadata's unused space](bugs/erased-id-in-metadata-files.md).
+
 ## Encrypted backups
 
 Each file is encrypted by itself, so an interrupted backup resumes, and `SHA256SUMS` can be checked without a key. One encrypted tar file would allow neither.

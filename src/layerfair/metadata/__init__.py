@@ -2,6 +2,7 @@
 
 from layerfair.metadata.checksums import CorruptValueError
 from layerfair.metadata.store import (
+    ERASURE_COUNT_KEY,
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
     RECHECK_SECONDS,
@@ -13,6 +14,7 @@ from layerfair.metadata.store import (
 )
 
 __all__ = [
+    "ERASURE_COUNT_KEY",
     "MAX_TRANSACTION_BYTES",
     "MAX_TRANSACTION_OPERATIONS",
     "RECHECK_SECONDS",

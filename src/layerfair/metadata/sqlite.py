@@ -3,9 +3,9 @@
 import asyncio
 import fcntl
 import sqlite3
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -21,6 +21,7 @@ from layerfair.metadata.revision_file import (
     save_revision,
 )
 from layerfair.metadata.store import (
+    ERASURE_COUNT_KEY,
     RECHECK_SECONDS,
     Entry,
     Range,
@@ -117,6 +118,30 @@ def accept_lost_commits(path: Path, transaction: Transaction) -> bool:
     return True
 
 
+@contextmanager
+def _lock_writers(path: Path) -> Iterator[None]:
+    """SQLite's busy handler polls with sleeps of up to 100 ms; flock wakes a writer at once."""
+    with path.with_suffix(".lock").open("ab") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+
+
+def purge_erased_values(path: Path, connection: sqlite3.Connection) -> None:
+    """Rewrite the files once after each finished erasure. Commits wait meanwhile.
+
+    `secure_delete` would leave the copies of a row that SQLite makes as it balances pages.
+    """
+    entries = _select_range(connection, Range(ERASURE_COUNT_KEY))
+    erasure_count = int(entries[0].value) if isinstance(entries, list) and entries else 0
+    if connection.execute("PRAGMA application_id").fetchall() != [(erasure_count,)]:
+        with _lock_writers(path):
+            connection.execute("PRAGMA synchronous = FULL")
+            connection.execute("VACUUM")
+            if connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()[0][0]:
+                raise sqlite3.OperationalError("a reader still uses the write-ahead log")
+            connection.execute(f"PRAGMA application_id = {erasure_count}")
+
+
 class _ConnectionThread:
     """A connection, opened on first use, and the one thread that may use it."""
 
@@ -198,7 +223,6 @@ class SqliteStore:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._lock_path = path.with_suffix(".lock")
         self._reader = _ConnectionThread(path)
         self._writer = _ConnectionThread(path)
         self._reads = Batcher(self._read_batch, MAX_BATCH_SIZE)
@@ -252,9 +276,7 @@ class SqliteStore:
 
     async def _commit_batch(self, transactions: Sequence[Transaction]) -> list[int | None]:
         def apply_transactions(connection: sqlite3.Connection) -> list[int | None]:
-            # SQLite's busy handler polls with sleeps of up to 100 ms; flock wakes a writer at once.
-            with self._lock_path.open("ab") as lock_file:
-                fcntl.flock(lock_file, fcntl.LOCK_EX)
+            with _lock_writers(self._path):
                 connection.execute("BEGIN IMMEDIATE")
                 revisions = [_apply_transaction(connection, item) for item in transactions]
                 connection.commit()

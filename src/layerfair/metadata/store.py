@@ -9,6 +9,8 @@ from typing import Protocol
 
 from layerfair.metadata.checksums import add_checksum
 
+ERASURE_COUNT_KEY = "erasure-count"
+"""Grows when erasures finish. A single server then purges the deleted values from its files."""
 # The limit applies separately to a transaction's comparisons and to its writes.
 MAX_TRANSACTION_OPERATIONS = 16_384
 # etcd 3.4 accepts a log entry of over 10 MiB, and then cannot read its own log at a restart.

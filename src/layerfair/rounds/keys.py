@@ -2,7 +2,7 @@
 
 from urllib.parse import quote, unquote
 
-from layerfair.metadata import Range
+from layerfair.metadata import ERASURE_COUNT_KEY, Range
 
 TERM = "term"  # The coordinator's server index. Its revision fences every transition.
 DEPLOYMENT = "deployment"  # DeploymentIdentity. No server is ready while it is absent.
@@ -61,7 +61,7 @@ HOLDS = "hold/"  # holds.Hold, by backup ID
 LOADED_OBJECTS = "loaded-object/"  # Empty, by object ID, while a restore or a move loads them
 ERASURES = "erasure/"  # erasures.Erasure, by pseudonym
 ERASED_HASHES = "erased-hash/"  # The pseudonym, by the hash of an erased member's credential
-ERASURE_COUNT = "erasure-count"  # Grows when erasures finish. The archives' indexes are then stale.
+ERASURE_COUNT = ERASURE_COUNT_KEY  # Grows when erasures finish, which outdates archive indexes.
 INVITATIONS = "invitation/"  # invitations.StoredInvitation, by member, until it is enrolled
 
 STATISTICS_REQUESTS = "statistics/request/"  # statistics.StoredRequest, by name
