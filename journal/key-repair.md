@@ -30,6 +30,8 @@ that work before it accepts a database, so a crash cannot leave it half done.
 
 ## Wrong guesses
 
+That only damaged databases apply the repair. An intact one [can replay it](bugs/replay-misses-key-repair.md).
+
 That a new revision for a restored key is harmless. It [made the servers delete a large value](bugs/key-repair-deletes-large-value.md).
 
 That a put can overwrite a damaged key. A put continues the key's creation revision and version, which each member derives from its history

@@ -10,6 +10,6 @@
   member cannot acknowledge one before the snapshot, and etcd's transport sends snapshots to no other URL. A replacement is
   [documented](../../docs/deployment.md#replace-a-machine) to need that majority.
 - **Not built:** A proxy in the leader's supervisor, which etcd would use for the old URL. The new machine's certificate lacks the old name.
-  Appending the peers' committed entries to the lagging log. It would change that member's term and entries outside Raft, and reach back only 64 MB.
+  Appending the peers' committed entries to the lagging log. It would change that member's term and entries outside Raft, and reach back only 64 MB while the others confirm requests.
 - **Cost:** None.
 - **Test:** `tests/supervisor/test_changed_peer_urls.py`. `test_lagging_server_at_a_new_address_completes_a_majority` is expected to fail.

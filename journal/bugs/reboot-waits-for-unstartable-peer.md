@@ -26,6 +26,8 @@ Partly open: a peer whose supervisor hangs after it has announced its start.
   stops it, and withdraws. The enumeration already let any server do that at any moment.
 - **Still open:** The failing peer's supervisor hangs after it has announced its start, and its log differs from the latest. It may resume and elect a leader
   at any moment, so a timeout is unsafe. If only the failing peer has the later entries, no fix is possible.
+- **Not built:** A timeout in the hanging supervisor itself. It must store its withdrawal first, and what it waits for between the announcement and etcd's start is mostly that same disk.
+  A withdrawal in memory alone would end with the process, which could then vote again.
 - **Tests:** `tests/supervisor/test_disk_proofs_at_start.py`: `test_rebooted_disk_with_every_recorded_write_starts`,
   `test_rebooted_disks_with_equal_logs_all_start`, `test_rebooted_lagging_disk_replaces_a_peer_without_etcd` and
   `test_peer_whose_etcd_fails_yields_to_a_rebooted_lagging_disk`. The third fix is the latter's case `isolated`, and the open part its case `hanging`.
