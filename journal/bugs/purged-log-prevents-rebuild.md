@@ -6,6 +6,7 @@
 - **Cause:** etcd deletes old files by their count, whoever needs them.
 - **Fix:** etcd's purge is off. The supervisor lists the old files, commits a barrier that a majority confirms, saves its checkpoint, and then deletes them.
   An unverified copy confirms nothing, so an intact server has every purged entry as long as only a minority is damaged. Like etcd, it skips the segments that etcd has locked.
+- **Found in review:** An exit of etcd during a failed barrier released those locks. The files are now listed first, and etcd must answer afterwards.
 - **Rejected:** Keeping the log for every absent server. That has no bound, each start reads the whole log, and a server that has missed a confirmed write is not the last intact one.
 - **Limit:** Without confirmations, a server keeps 16 segments (1 GB). It may be the only one with that problem, and follow a busy leader. Servers that are all blocked add only barriers.
 - **Tests:** `test_rebuild_follows_a_late_compaction_and_a_long_unconfirmed_log` in `tests/supervisor/test_database_copies.py` fails with etcd's purge.

@@ -44,6 +44,7 @@ from layerfair.supervisor.key_repair import (
     KeyChange,
     apply_changes,
     get_retained_database_path,
+    restore_key_order,
 )
 from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.raft_log import list_segments
@@ -604,7 +605,8 @@ async def test_repair_keeps_the_order_and_equality_of_revisions(start_metadata_c
             await member.commit(Transaction(puts={key: key.encode() for key in keys}))
         entries = {entry.key: entry async for entry in scan_entries(member)}
         changes = [KeyChange(key, entries[key], entries[key]) for key in (b"t/pointer", b"t/lost")]
-        assert await apply_changes(member, changes)  # Its server then crashes.
+        revision = (await member.read()).revision
+        assert await apply_changes(member, changes, revision)  # Its server then crashes.
     for server in servers:
         server.kill()
     await start_servers(servers)
@@ -629,11 +631,15 @@ async def test_repair_also_succeeds_on_an_intact_database(start_metadata_cluster
             KeyChange(b"version", None, original),
             KeyChange(b"versiom", original._replace(key=b"versiom"), None),
         ]
-        assert await apply_changes(member, changes)
+        assert await apply_changes(member, changes, original.revision)
         assert (await read_entry(b"version")).value == original.value
-        await member.commit(Transaction(puts={"version": b"2"}))
-        assert not await apply_changes(member, changes)
+        revision = await member.commit(Transaction(puts={"version": b"2"}))
+        assert not await apply_changes(member, changes, revision)
         assert (await read_entry(b"version")).value == b"2"
+        await restore_key_order(member)
+        await member.commit(Transaction(deletes=["version"]))
+        assert not await apply_changes(member, changes, original.revision)  # After a pause.
+        assert (await member.read("version")).get("version") is None
 
 
 async def test_copy_confirms_no_read_of_its_running_source(start_metadata_cluster):

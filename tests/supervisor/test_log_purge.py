@@ -12,7 +12,6 @@ from support.metadata_cluster import (
     start_servers,
 )
 
-from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
 from layerfair.supervisor.etcd_process import get_etcd_directory, list_snapshot_paths
 from layerfair.supervisor.log_purge import purge_log
@@ -35,12 +34,13 @@ def list_first_indexes(config):
 
 
 async def confirm_entries():
-    pass
+    return True
 
 
 async def test_files_that_follow_the_confirmation_release_no_others(tmp_path):
     async def confirm_and_continue():
         create_files(tmp_path, range(20, 30))
+        return True
 
     await purge_log(config := create_files(tmp_path, range(20)), confirm_and_continue)
     assert list_first_indexes(config) == [18, 15]
@@ -49,7 +49,7 @@ async def test_files_that_follow_the_confirmation_release_no_others(tmp_path):
 @pytest.mark.parametrize(("file_count", "expected"), [(16, [0, 0]), (2001, [1985, 1])])
 async def test_unconfirmed_log_is_kept_up_to_a_limit(tmp_path, file_count, expected):
     async def refuse_confirmation():
-        raise UnavailableError("too few servers")
+        return False
 
     await purge_log(config := create_files(tmp_path, range(file_count)), refuse_confirmation)
     assert list_first_indexes(config) == expected
@@ -61,6 +61,18 @@ async def test_locked_segment_and_all_later_ones_are_kept(tmp_path):
         fcntl.flock(file, fcntl.LOCK_EX)
         await purge_log(config, confirm_entries)
     assert list_first_indexes(config) == [3, 5]
+
+
+async def test_exit_of_etcd_during_the_confirmation_releases_no_segment(tmp_path):
+    async def release_lock():
+        file.close()
+        return False
+
+    config = create_files(tmp_path, range(20))
+    with list_segments(get_etcd_directory(config))[1].open("r+b") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        await purge_log(config, release_lock)
+    assert list_first_indexes(config) == [1, 0]
 
 
 async def test_segments_are_deleted_once_etcd_has_a_later_snapshot(start_metadata_cluster):

@@ -133,11 +133,12 @@ async def _commit_entries(
     return "succeeded" in await store.gateway.call("kv/txn", body, LARGE_READ_TIMEOUT_SECONDS)
 
 
-async def apply_changes(store: EtcdStore, changes: Sequence[KeyChange]) -> bool:
+async def apply_changes(store: EtcdStore, changes: Sequence[KeyChange], revision: int) -> bool:
     """Delete first: a put takes counters from the entry before it, on which members can differ.
 
     The digests keep the original entries until the second step, so nothing is served in between.
     Both steps also succeed on an intact database, which may replay them from the Raft log.
+    `changes` are of `revision`, and another repair since then cancels them.
     """
     revision_limits = {
         change.key: 1 + max(entry.revision for entry in (change.current, change.original) if entry)
@@ -149,7 +150,11 @@ async def apply_changes(store: EtcdStore, changes: Sequence[KeyChange]) -> bool:
     # The digests count the events before `REPAIR_KEY` as replacing damaged entries.
     markers = {_ORDER_KEY: json.dumps(order).encode(), REPAIR_KEY: b"%d" % sum_hashes(originals)}
     return await _commit_entries(
-        store, revision_limits, {REPAIR_KEY: b"0"}, revision_limits, "LESS"
+        store,
+        revision_limits | {REPAIR_KEY: revision + 1},
+        {REPAIR_KEY: b"0"},
+        revision_limits,
+        "LESS",
     ) and await _commit_entries(store, dict.fromkeys([*puts, _ORDER_KEY], 0), puts | markers)
 
 
@@ -188,7 +193,7 @@ async def repair_keys(
     entries = {entry.key: entry async for entry in scan_entries(store, revision)}
     for value in values:
         changes = await asyncio.to_thread(plan_repair, originals, entries, value)
-        if changes and await apply_changes(store, changes):
+        if changes and await apply_changes(store, changes, revision):
             logger.error(
                 "etcd has copied a damaged database between servers; restored %d of its keys "
                 "from this server's earlier database. Check the machines' disks and memory",

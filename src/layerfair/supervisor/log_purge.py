@@ -13,7 +13,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from layerfair.config import ServerConfig
-from layerfair.errors import UnavailableError
 from layerfair.supervisor.etcd_process import get_etcd_directory, list_snapshot_paths
 from layerfair.supervisor.raft_log import list_segments
 
@@ -46,15 +45,13 @@ def _list_old_paths(config: ServerConfig, retention: _Retention) -> list[Path]:
     return [*takewhile(_is_segment_unlocked, segments), *snapshot_paths]
 
 
-async def purge_log(config: ServerConfig, confirm_entries: Callable[[], Awaitable[None]]) -> None:
+async def purge_log(config: ServerConfig, confirm_entries: Callable[[], Awaitable[bool]]) -> None:
     """etcd must have answered a request since its start, so that it holds its locks.
 
-    `confirm_entries` raises UnavailableError unless no rebuild needs the entries so far.
+    `confirm_entries` returns whether no rebuild needs the entries so far. It must raise an error if
+    etcd no longer answers, since an exit releases the locks.
     """
     if paths := await asyncio.to_thread(_list_old_paths, config, _CONFIRMED_RETENTION):
-        try:
-            await confirm_entries()
-        except UnavailableError:
-            paths = await asyncio.to_thread(_list_old_paths, config, _UNCONFIRMED_RETENTION)
-        for path in paths:
+        oldest_paths = await asyncio.to_thread(_list_old_paths, config, _UNCONFIRMED_RETENTION)
+        for path in paths if await confirm_entries() else oldest_paths:
             await asyncio.to_thread(path.unlink)

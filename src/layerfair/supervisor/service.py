@@ -382,14 +382,18 @@ class _Supervisor:
             await store.close()
 
     async def _purge_log_forever(self, store: EtcdStore, scrubber: Scrubber) -> NoReturn:
-        async def confirm_entries() -> None:
-            """A majority of servers, none with an unverified copy, then has the entries."""
+        async def confirm_entries() -> bool:
+            """Return whether a majority of servers without an unverified copy has the entries."""
+            await store.gateway.call("maintenance/status", {})
             confirmed_store = open_confirmed_store(self._config, self._condition)
             try:
                 await etcd_cluster.commit_barrier(confirmed_store)
+            except UnavailableError:
+                return False
             finally:
                 await confirmed_store.close()
             await scrubber.save_checkpoint()
+            return True
 
         with suppress(TimeoutError):  # A server that restarts often purges too.
             await asyncio.wait_for(scrubber.first_verified.wait(), PURGE_INTERVAL_SECONDS)
