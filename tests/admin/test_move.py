@@ -386,6 +386,8 @@ def test_replaced_model_moves_and_an_old_server_forwards_requests_unchanged(
         assert len({(r.status, r.headers["Content-Length"], r.body) for r in responses}) == 1
     with old.start_request("HEAD", "/v1/model") as connection:
         assert f"Content-Length: {len(model.content)}".encode() in connection.recv(4096)
+    for path in ("/v1/status", "/v1/model", "/healthz"):
+        assert old.request("GET", path).headers.get_all("Cache-Control") == ["no-store"], path
     assert old.request("GET", "/v1/model?after_version=1&wait=7").status == 204
     stale = {"Layerfair-Base-Version": "0"}
     assert old.put_update("stale", model, headers=stale).problem == (409, "stale_update")

@@ -25,7 +25,7 @@ from layerfair.protocol.moves import FORWARDED_HEADER, REVOKED_SERIALS_HEADER, S
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import list_named_credentials
 from layerfair.rounds.records import find_record
-from layerfair.server.api.access import close_unauthenticated, parse_authorization
+from layerfair.server.api.access import close_unauthenticated, forbid_caching, parse_authorization
 from layerfair.server.api.admin_moves import read_move_change
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, MAX_JSON_BYTES
 from layerfair.server.api.problems import report_problems
@@ -257,7 +257,9 @@ async def forward_requests(config: ServerConfig, move: Move) -> None:
     ) as session:
         forwarder = _Forwarder(config, move, session, connector)
         application = web.Application(middlewares=[report_problems], client_max_size=MAX_JSON_BYTES)
-        application.on_response_prepare.extend([close_unauthenticated, forwarder.add_server_urls])
+        application.on_response_prepare.extend(
+            [close_unauthenticated, forbid_caching, forwarder.add_server_urls]
+        )
         application.router.add_get("/healthz", get_health)
         application.router.add_put(f"/v1/admin/moves/{move.move_id}", forwarder.put_move)
         application.router.add_route("*", r"/{path:[\s\S]*}", forwarder.forward_request)
