@@ -6,6 +6,7 @@ import pytest
 from safetensors.numpy import load, save
 
 from layerfair.errors import InvalidUpdateError
+from layerfair.tensors.quantiles import compute_quantiles
 from layerfair.tensors.reference_file import (
     MAX_ROW_COUNT,
     MIN_SOURCE_ROW_COUNT,
@@ -136,6 +137,12 @@ def test_rare_categories_are_drawn_but_no_rare_amount_is_exact():
     standardized = (flags - flags.mean()) / (1.1 * flags.std())
     assert summarize_column(standardized)[-1] == 6 != standardized.max()
     assert summarize_column(437 * flags)[-1] == 384
+
+
+@pytest.mark.parametrize("mode", [37, 1013, 2024])
+def test_rare_value_is_not_rounded_far_outside_a_narrow_column(mode):
+    values = mode - np.repeat([0.0, 1.0, 2.0], [600, 390, 10])
+    assert compute_quantiles(values, is_continuous=True).min() >= values.min()
 
 
 def test_a_drawn_row_of_many_rare_flags_has_about_one():

@@ -18,6 +18,8 @@ _COMMON_VALUE_BIT_COUNT = 5
 _MAX_COMMON_VALUE_ERROR = 1 / 8
 # A rare value stays exact only as a code below this. Any other keeps a few leading bits.
 _MAX_RARE_CODE_MAGNITUDE, _RARE_VALUE_BIT_COUNT = 100, 3
+# It is omitted if that moves it by more than this share of the column's range, as in years.
+_MAX_RARE_VALUE_ERROR = 1 / 4
 # A drawn row then has one rare value on average, however many columns have some.
 _MAX_RARE_VALUE_COUNT = QUANTILE_COUNT
 
@@ -108,10 +110,13 @@ def _list_rare_values(
     # A standardized flag is no whole number, and cannot be told from one customer's amount.
     fractions, exponents = np.frexp(values)
     leading_bits = np.trunc(np.ldexp(fractions, _RARE_VALUE_BIT_COUNT))
-    values = np.where(is_code, values, np.ldexp(leading_bits, exponents - _RARE_VALUE_BIT_COUNT))
+    rounded = np.where(is_code, values, np.ldexp(leading_bits, exponents - _RARE_VALUE_BIT_COUNT))
+    column_range = values.max(initial=-np.inf) - values.min(initial=np.inf)
+    is_near, values = np.abs(rounded - values) <= _MAX_RARE_VALUE_ERROR * column_range, rounded
     is_outside = (values < np.nanmin(quantiles)) | (values > np.nanmax(quantiles))
     is_rare = (counts >= MIN_BIN_SIZE) & (is_code | is_outside) & ~np.isin(values, quantiles)
     is_rare &= counts < MIN_COMMON_SHARE * len(column)  # The quantiles have it, with more bits.
+    is_rare &= is_near
     row_counts = Counter[float]()
     for value, count in zip(values[is_rare].tolist(), counts[is_rare].tolist(), strict=True):
         row_counts[value] += count
