@@ -128,6 +128,23 @@ def test_cudnn_flags_do_not_distinguish_programs():
     assert encode_program() != encode_program(False, epsilon=[1e-3])
 
 
+def test_spellings_of_a_slice_do_not_distinguish_programs():
+    def encode_slices(*slices):
+        operations, output = {}, "rows"
+        for index, arguments in enumerate(slices):
+            operation = ["aten.slice.Tensor", [{"value": output}, *arguments], {}]
+            operations[output := f"slice_{index}"] = operation
+        content = zlib.compress(json.dumps({"operations": operations, "output": output}).encode())
+        return normalize_program(base64.b64encode(content).decode())
+
+    # PyTorch 2.13, 2.8 and 2.7 export `rows[:, :3]` as these.
+    expected = encode_slices([1, 0, 3])
+    assert encode_slices([], [1, None, 3]) == expected
+    assert encode_slices([0, 0, 2**63 - 1], [1, 0, 3]) == expected
+    for other_slice in ([0, 0, 2**63 - 1, 2], [0, 1], [0, None, 0]):
+        assert encode_slices(other_slice, [1, 0, 3]) != expected
+
+
 def test_release_never_loads_into_the_architecture_that_replaced_it(cluster, tmp_path):
     kit = cluster.member_kits["a"]
     adapter.save_initial_model(create_model(nn.Tanh), path := tmp_path / "tanh.safetensors")

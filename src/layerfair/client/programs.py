@@ -3,7 +3,9 @@
 import json
 import re
 from collections.abc import Callable
+from itertools import zip_longest
 from pathlib import Path
+from typing import Any
 
 from layerfair.client.state import StateFile
 from layerfair.errors import InvalidModelError
@@ -12,6 +14,8 @@ from layerfair.protocol.stand_in_tasks import decode_program_fields
 _STATE_FILE_NAME = "programs.json"
 _MAX_PROGRAM_COUNT = 4
 _DEFAULT_EPSILON = 1e-5
+# The dimension, start, end and step of `aten.slice`.
+_SLICE_DEFAULTS = [0, 0, 2**63 - 1, 1]
 # These can turn a float into an index, or tell it from its neighbours.
 _DISCRETE_OPERATOR = re.compile(
     r"aten\._*(to|type_as|copy|eq|ne|[gl][et]|isin|isclose|bucketize|searchsorted|remainder|fmod|"
@@ -19,10 +23,33 @@ _DISCRETE_OPERATOR = re.compile(
 )
 
 
+def _normalize_slices(fields: dict[str, Any]) -> None:
+    """Drop the slices of whole dimensions, which PyTorch 2.8 records, and number the operations."""
+    new_keys: dict[str, str] = {}
+    operations: dict[str, Any] = {}
+
+    def rename_value(argument: dict[str, Any]) -> dict[str, Any]:
+        key = argument.get("value")
+        return {"value": new_keys[key]} if isinstance(key, str) and key in new_keys else argument
+
+    for key, operation in fields["operations"].items():
+        name, args, kwargs = json.loads(json.dumps(operation), object_hook=rename_value)
+        if name == "aten.slice.Tensor":
+            pairs = zip_longest(args[1:], _SLICE_DEFAULTS)
+            args[1:] = [default if value is None else value for value, default in pairs]
+            if args[2:] == _SLICE_DEFAULTS[1:]:
+                new_keys[key] = args[0]["value"]
+                continue
+        new_keys[key] = str(len(operations))
+        operations[new_keys[key]] = name, args, kwargs
+    output = fields.get("output", "")
+    fields.update(operations=operations, output=new_keys.get(output, output))
+
+
 def normalize_program(text: str) -> str:
-    """Return a form without the rates of dropout and the cuDNN flags, which affect no output."""
+    """Return a form without dropout rates, cuDNN flags and whole slices, which affect no output."""
     try:
-        fields = decode_program_fields(text)
+        _normalize_slices(fields := decode_program_fields(text))
         for name, args, _ in fields["operations"].values():
             if "dropout" in name and args[2:] == [False]:
                 args[1] = 0
@@ -30,7 +57,7 @@ def normalize_program(text: str) -> str:
                 del args[8:]
             elif name == "aten.layer_norm.default":  # An export omits final default arguments.
                 args[4:] = args[4:5] or [_DEFAULT_EPSILON]
-    except (AttributeError, KeyError, TypeError, ValueError) as error:
+    except (AttributeError, LookupError, TypeError, ValueError) as error:
         raise InvalidModelError(f"the model's program is malformed: {error!r}") from error
     return json.dumps(fields)
 
