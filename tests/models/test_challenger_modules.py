@@ -75,7 +75,7 @@ def test_loop_does_not_compare_if_a_tensor_is_local_in_either_model(cluster, tmp
 def test_loop_compares_later_releases_after_a_refusal(cluster, tmp_path):
     admin, kit, model = cluster.admin_kit, cluster.member_kits["a"], create_model()
     add_challenger(cluster, "relu", create_model(seed=1))
-    (path := tmp_path / "LICENSE").write_text("text")
+    (path := tmp_path / "preprocessing.json").write_text("{}")
     for name in ("default", "relu"):
         run_command(admin, "attachment", "add", path, "--model", name)
     for version in adapter.iterate_rounds(kit, model, evaluate, model_name="relu", round_count=2):
