@@ -181,5 +181,5 @@ def test_earlier_definition_is_refused_without_earlier_state(tmp_path):
     modules = create_model(), create_model(nn.Tanh)
     earlier, current = (export_program(module, None, module.state_dict()) for module in modules)
     with suppress(InvalidModelError):
-        check_model_definition(tmp_path, current, lambda text: text == earlier)
+        check_model_definition(tmp_path, current, {}, lambda text: text == earlier)
         check_promise(False, "the earlier definition was accepted")

@@ -11,6 +11,7 @@ from support.stand_ins import adapter, create_model, nn, torch
 from torch.nn.utils import prune
 
 from layerfair.client.download import view_model
+from layerfair.client.programs import check_model_definition
 from layerfair.errors import InvalidModelError
 from layerfair.tensors.model_file import import_model
 from layerfair.torch.module_copy import copy_module
@@ -282,3 +283,15 @@ def test_hooks_of_opacus_do_not_change_a_program(tmp_path):
     assert has_program(wrapped, expected)
     wrapped(torch.ones(3, 5, requires_grad=True)).sum().backward()
     assert len(module[0].weight.grad_sample) == 3
+
+
+def test_callers_inference_mode_does_not_change_a_program(tmp_path):
+    expected = publish_model(tmp_path, module := FrozenBlockModel()).program
+    with torch.inference_mode():
+        assert publish_model(tmp_path, module).program == expected
+        assert has_program(module, expected)
+
+
+def test_replacement_with_other_shapes_needs_no_trace(tmp_path):
+    for size in (2, 3):
+        check_model_definition(tmp_path, f"program {size}", {"bias": np.ones(size)}, pytest.fail)

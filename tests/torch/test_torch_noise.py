@@ -31,6 +31,7 @@ from layerfair import Client, InvalidUpdateError
 from layerfair.client import Model
 from layerfair.client.noise import compute_noisy_changes, list_withheld_buffers
 from layerfair.client.outbox import load_update
+from layerfair.torch.norm_modes import NormModeTracker
 from layerfair.torch.opacus_detection import OpacusDetector
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::RuntimeWarning")
@@ -416,6 +417,13 @@ def test_noised_names_do_not_show_that_no_row_reached_a_layer(tmp_path, select_m
 
     names = list_noised_names(tmp_path, Network(), train_without_the_norm)
     check_promise("norm.running_var" in names, names)
+
+
+def test_statistics_of_an_instance_norm_in_training_mode_are_no_constants():
+    tracker = NormModeTracker(model := torch.nn.InstanceNorm1d(2, track_running_stats=True))
+    with tracker.watch_training():
+        model(torch.randn(3, 2, 4))
+    assert tracker.list_training_counters() == {"num_batches_tracked"}
 
 
 @pytest.mark.parametrize("is_weight_buffer", [False, True])

@@ -371,7 +371,9 @@ class _MemberLoop:
         loaded = self.local_model.load_weights(model)
         if model.program not in self.checked_programs:
             directory = self.client.transport.state_directory
-            check_model_definition(directory, model.program, self.local_model.has_program)
+            check_model_definition(
+                directory, model.program, model.published_weights, self.local_model.has_program
+            )
             self.checked_programs.add(model.program)
         return loaded
 

@@ -1,11 +1,14 @@
 """Compare the programs of model files, without PyTorch and without running them."""
 
+import hashlib
 import json
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from itertools import zip_longest
 from pathlib import Path
 from typing import Any
+
+from numpy.typing import NDArray
 
 from layerfair.client.state import StateFile
 from layerfair.errors import InvalidModelError
@@ -73,7 +76,10 @@ def list_continuous_inputs(program: str | None) -> list[str]:
 
 
 def check_model_definition(
-    state_directory: Path, program: str | None, has_program: Callable[[str], bool]
+    state_directory: Path,
+    program: str | None,
+    weights: Mapping[str, NDArray[Any]],
+    has_program: Callable[[str], bool],
 ) -> None:
     """Raise InvalidModelError if the module has another program that this model has had.
 
@@ -83,10 +89,13 @@ def check_model_definition(
     if program is None:
         return
     state_file = StateFile(state_directory, _STATE_FILE_NAME)
-    if program not in (programs := state_file.read().get("programs", [])):
+    shapes = sorted((name, array.shape) for name, array in weights.items())
+    layout = hashlib.sha256(json.dumps(shapes).encode()).hexdigest()
+    if [layout, program] not in (entries := state_file.read().get("programs", [])):
         with state_file.edit() as state:
-            state["programs"] = [program, *programs][:_MAX_PROGRAM_COUNT]
-    other_programs = [text for text in programs if text != program]
+            state["programs"] = [[layout, program], *entries][:_MAX_PROGRAM_COUNT]
+    # A trace takes seconds and sets process-wide flags, and other shapes already tell models apart.
+    other_programs = [text for key, text in entries if key == layout and text != program]
     if other_programs and not has_program(program) and any(map(has_program, other_programs)):
         raise InvalidModelError(
             "the module has the operators of another definition of this model than these weights, "

@@ -209,7 +209,12 @@ def fetch_release_tensors(
         is_changed = program and normalize_program(program) != normalize_program(release.program)
         if program and is_changed and has_program(state.module, program):
             raise InvalidModelError(message)
-    check_model_definition(state.directory, release.program, partial(has_program, state.module))
+    check_model_definition(
+        state.directory,
+        release.program,
+        release.published_weights,
+        partial(has_program, state.module),
+    )
     _check_own_scores(client, release, allow_worse, get_remaining_seconds())
     if state.local_names:
         check_promoted_release(client, release, get_remaining_seconds())
@@ -263,7 +268,9 @@ def load_latest_model(
         state = ModuleState(model, local_tensors, client.transport.state_directory)
         latest = client.fetch_model(timeout=timeout)
         state.check_shared_layout(latest.published_weights)
-        check_model_definition(state.directory, latest.program, partial(has_program, model))
+        check_model_definition(
+            state.directory, latest.program, latest.published_weights, partial(has_program, model)
+        )
         earlier = _find_reverted_tensors(client, state, latest.version, get_remaining_seconds)
     _load_for_inference(state, latest.published_weights, earlier)
     return latest.version

@@ -30,7 +30,7 @@ class NormModeTracker:
         layers = {
             normalize_name(f"{name}.num_batches_tracked".lstrip(".")): layer
             for name, layer in self._module.named_modules(remove_duplicate=False)
-            if isinstance(layer, nn.modules.batchnorm._BatchNorm)
+            if isinstance(layer, nn.modules.batchnorm._NormBase)  # Includes InstanceNorm.
         }
         if not layers:
             yield

@@ -11,8 +11,8 @@ import logging
 import operator
 import warnings
 import zlib
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass
 from typing import Any
 
@@ -311,9 +311,20 @@ def _infer_example_inputs(module: nn.Module) -> torch.Tensor:
     raise InvalidModelError("the module's first layer is not Linear, BatchNorm1d or LayerNorm")
 
 
+@contextmanager
+def _isolate_trace() -> Iterator[None]:
+    """The caller's inference mode would pass for that of the forward pass."""
+    with (
+        preserve_random_state(),
+        warnings.catch_warnings(action="ignore"),
+        torch.inference_mode(False),
+    ):
+        yield
+
+
 def has_program(module: nn.Module, text: str) -> bool:
     """Return whether `module` exports to the program `text`. False if it cannot be exported."""
-    with suppress(Exception), preserve_random_state(), warnings.catch_warnings(action="ignore"):
+    with suppress(Exception), _isolate_trace():
         inputs = _repeat_rows(decode_program(text).create_zero_inputs())
         call = _NamedCall(_copy_without_opacus(module), list(inputs))
         # It is only traced: a collective in a forward pass of one rank would wait for the others.
@@ -331,7 +342,7 @@ def export_program(
     Without `example_inputs`, warn and return None if they cannot be inferred or the export fails.
     """
     try:
-        with preserve_random_state(), warnings.catch_warnings(action="ignore"):
+        with _isolate_trace():
             inputs = _infer_example_inputs(module) if example_inputs is None else example_inputs
             return _export_program(module, _name_example_inputs(module, inputs), weights)
     except Exception as error:  # Tracing runs the user's code.
