@@ -12,6 +12,6 @@
   the stand-in then preserves the new release on rows that the member does not have.
 - **A wrong guess:** that an untrained replacement needs no rule. For a group absent from round 2 to 150, in eight runs, a stand-in changed its accuracy by +0.5 ± 2.0 points. But a reviewer's
   absent members shared the others' labelling rule, and it held them at 90.1% instead of 96.3%. Members that have not attended since a replacement now lose their stand-in, as `model_retrained`, while most
-  members' losses are under half of their first ones on the new model. They then reach 95.6%. The ratio was not tuned. It misses an untrained model whose loss falls less, and ends the protection of a trained one whose loss halves.
+  members' losses are under half of their first ones on the new model. They then reach 95.6%. The ratio was not tuned. It misses an untrained model whose loss falls less, and ends the protection of a trained one whose loss halves, [unless the member had targets](replacement-during-drift-ends-stand-in.md).
 - **Tests:** `tests/stand_ins/test_stand_in_lifetime.py`, `test_member_from_before_a_model_replacement_is_overdue_until_it_attends` and
   `test_member_that_only_evaluated_before_its_absence_is_overdue`. The campaigns with `--stand-ins` include replacements again.

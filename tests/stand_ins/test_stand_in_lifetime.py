@@ -6,6 +6,7 @@ import pytest
 from support.backups import restore_cluster
 from support.cluster import wait_until
 from support.commands import add_credential, run_command
+from support.known_issues import check_promise, mark_known_issue
 from support.raw_api import RawApi, assert_no_unexpected_errors
 from support.stand_ins import (
     ABSENT_IDS,
@@ -23,7 +24,7 @@ from support.stand_ins import (
     put_result,
     run_represented_round,
     run_worker_thread,
-    write_initial_model,
+    torch,
 )
 
 
@@ -41,6 +42,18 @@ def replace_model(federation, path):
     api = RawApi(federation.cluster.admin_kit)
     response = api.request("PUT", f"/v1/admin/model?request_id={path.stem}", path.read_bytes())
     federation.fetch_model(response.json["new_version"] - 1)
+
+
+def write_scaled_model(path, scale, has_program=True):
+    """Its logits are those of the initial model, times `scale`, and with a higher second class."""
+    model = create_model()
+    with torch.no_grad():
+        model[-1].weight *= scale
+        model[-1].bias[1] += 3
+    if not has_program:
+        model.forward = lambda features, unused: None
+    adapter.save_initial_model(model, path)
+    return path
 
 
 def test_rollback_drops_later_targets(tmp_path):
@@ -97,9 +110,12 @@ def test_absent_members_keep_their_stand_in_across_a_replacement_and_a_restore(t
         task = federation.get_task()
         with run_worker_thread(cluster.admin_kit, create_model()):
             federation.wait_for_result()
-        replace_model(federation, write_initial_model(tmp_path / "new", has_program=True))
+        replace_model(federation, write_scaled_model(tmp_path / "new", -1))
         assert put_result(cluster.admin_kit, task).problem == (409, "conflict")
         assert federation.list_reference_ids() == PRESENT_IDS + ABSENT_IDS[:1]
+        assert federation.read_files()["targets"] == {}
+        federation.run_round()
+        federation.wait_for_result()
         wait_until(lambda: federation.count_shards("targets") == 0)
         assert get_missing_counts(federation.run_round()) == {"no_reference": 1, "no_release": 1}
 
@@ -115,6 +131,42 @@ def test_absent_members_keep_their_stand_in_across_a_replacement_and_a_restore(t
     with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored:
         federation = Federation(restored, {key: cluster.member_kits[key] for key in PRESENT_IDS})
         run_represented_round(federation, ABSENT_IDS[:1])
+
+
+def test_trained_replacement_is_preserved_without_a_release_and_while_losses_fall(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        federation, kit = Federation(cluster), add_credential(cluster.admin_kit, "w", "worker")
+        federation.run_until_overdue()
+        with run_worker_thread(kit, create_model()):
+            federation.wait_for_result()
+        replace_model(federation, write_scaled_model(tmp_path / "new", 1, has_program=False))
+        replacement = federation.model
+        federation.run_round()
+        # As in a recovery from drift, which here precedes the worker's first task.
+        evaluations = dict.fromkeys(PRESENT_IDS, replace(EVALUATION, loss=EVALUATION.loss / 3))
+        report = federation.run_round(evaluations=evaluations)
+        assert get_missing_counts(report) == {"no_program": 2}
+        with run_worker_thread(kit, create_model()):
+            for _ in range(2):
+                federation.wait_for_result()
+                report = federation.run_round(evaluations=evaluations)
+                assert report["stand_in"]["member_ids"] == ABSENT_IDS
+        check_targets(federation, replacement)  # Not the old release's, which it may correct.
+
+
+@mark_known_issue("only earlier targets show that a replacement was trained for a member")
+def test_member_that_leaves_just_before_a_trained_replacement_stays_protected(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        federation = Federation(cluster)
+        federation.run_round(ALL_IDS)
+        federation.send_references(ALL_IDS)
+        replace_model(federation, write_scaled_model(tmp_path / "new", 1, has_program=False))
+        federation.run_round()
+        evaluations = dict.fromkeys(PRESENT_IDS, replace(EVALUATION, loss=EVALUATION.loss / 3))
+        for _ in range(OVERDUE_VERSION):
+            report = federation.run_round(evaluations=evaluations)
+        counts = get_missing_counts(report)
+        check_promise("model_retrained" not in counts, f"missing_counts is {counts}")
 
 
 def test_replacement_with_other_inputs_drops_the_references_and_counts_their_members(tmp_path):
@@ -143,7 +195,10 @@ def test_absent_members_are_not_held_to_the_first_release_of_an_untrained_replac
         federation = Federation(cluster)
         federation.run_until_overdue()
         federation.wait_for_result()
-        replace_model(federation, write_initial_model(tmp_path / "new", has_program=False))
+        replace_model(federation, write_scaled_model(tmp_path / "new", 0.1, has_program=False))
+        federation.run_round()
+        federation.wait_for_result()
+        assert federation.read_files()["targets"] == {}
         release_version(federation, federation.model.version)
         federation.run_round()
         run_represented_round(federation)

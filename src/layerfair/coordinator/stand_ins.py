@@ -22,6 +22,7 @@ from layerfair.rounds.stand_ins import (
     find_target_release,
     get_stand_in_state,
     get_valid_targets,
+    list_replaced_ids,
     read_earlier_versions,
     select_preserved_versions,
 )
@@ -44,15 +45,11 @@ async def plan_stand_in_state(
     overdue_ids = (
         compute_overdue_ages(plan.settings, plan.state, earlier_versions).keys() - live_ids
     )
-    unexpired_ids, requested_ids, next_ids = (
-        request_stand_in(plan.settings, state, versions).overdue_weights.keys()
-        for state, versions in (
-            (plan.state, earlier_versions),
-            (plan.state, select_preserved_versions(earlier_versions, plan.state)),
-            (outcome.state, select_preserved_versions(earlier_versions, outcome.state)),
-        )
+    unexpired_ids, next_unexpired_ids = (
+        request_stand_in(plan.settings, state, earlier_versions).overdue_weights.keys()
+        for state in (plan.state, outcome.state)
     )
-    if not overdue_ids and not next_ids:
+    if not overdue_ids and not next_unexpired_ids:
         return None, Transaction(
             deletes=[keys.STAND_IN_STATE],
             delete_prefixes=[keys.STAND_IN_RESULTS, keys.STAND_IN_TARGETS],
@@ -64,6 +61,12 @@ async def plan_stand_in_state(
         keys.STAND_IN_STATE,
         *RELEASE_KEYS,
     )
+    requested_ids, next_ids = (
+        request_stand_in(
+            plan.settings, state, select_preserved_versions(snapshot, earlier_versions, state)
+        ).overdue_weights.keys()
+        for state in (plan.state, outcome.state)
+    )
     references, target_ids = (
         {keys.parse_last_part(entry.key) for entry in snapshot.list(prefix)}
         for prefix in (keys.REFERENCES, keys.STAND_IN_TARGETS)
@@ -73,14 +76,17 @@ async def plan_stand_in_state(
     if newest and newest.result.summary.base_version < min_version:
         newest = None
     coverage, result = None, newest.result if newest else None
-    valid_ids = get_valid_targets(snapshot).keys()
+    replaced_ids = list_replaced_ids(snapshot).difference(
+        result.failed_member_ids if result else ()
+    )
+    kept_ids = get_valid_targets(snapshot).keys() | replaced_ids
     if overdue_ids and plan.rows:
         missing_ids = overdue_ids.difference(plan.stand_in.member_ids if plan.stand_in else ())
         # Each reason replaces the earlier ones.
         obstacle = None if result else find_worker_obstacle(term.schema)
         reasons: dict[str, MissingReason] = dict.fromkeys(missing_ids, obstacle or "worker_late")
         if not find_target_release(snapshot):
-            reasons |= dict.fromkeys(missing_ids - valid_ids, "no_release")
+            reasons |= dict.fromkeys(missing_ids - kept_ids, "no_release")
         if result:
             reasons |= dict.fromkeys(result.similar_member_ids, "similar_member_attends")
             reasons |= dict.fromkeys(result.failed_member_ids, "worker_failed")
@@ -100,7 +106,7 @@ async def plan_stand_in_state(
     state = StandInState(not next_ids.isdisjoint(references), status_coverage)
     result_keys = [entry.key for entry in snapshot.list(keys.STAND_IN_RESULTS)]
     # The next absence preserves a later release, which has learned from the attendance.
-    used_ids = (next_ids & valid_ids).difference(result.similar_member_ids if result else ())
+    used_ids = (next_ids & kept_ids).difference(result.similar_member_ids if result else ())
     target_keys = [keys.build_key(keys.STAND_IN_TARGETS, key) for key in target_ids - used_ids]
     return coverage, Transaction(
         puts={keys.STAND_IN_STATE: encode_json(state)},

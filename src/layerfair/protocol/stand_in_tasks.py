@@ -38,6 +38,8 @@ class StandInTask:
     """Of the release from which missing targets are computed, or None if there is none."""
     revocation_token: int
     """Changes whenever a member is revoked or the model is replaced, which invalidates the task."""
+    replacement_version: int | None = None
+    """If set, `release_digest` is that of this version, the first of a replacement."""
 
 
 @dataclass(frozen=True)

@@ -91,10 +91,20 @@ def get_targets(snapshot: Snapshot) -> dict[str, StoredTargets]:
 
 
 def get_valid_targets(snapshot: Snapshot) -> dict[str, StoredTargets]:
-    """`snapshot` has `RELEASE_KEYS`. The next publication deletes the other targets."""
+    """`snapshot` has `RELEASE_KEYS`. The next publication deletes the others, unless replaced."""
     targets = get_targets(snapshot)
     versions = select_valid_versions(snapshot, {item.release_version for item in targets.values()})
     return {key: stored for key, stored in targets.items() if stored.release_version in versions}
+
+
+def list_replaced_ids(snapshot: Snapshot) -> set[str]:
+    """Return the members whose targets are outputs of a model that has been replaced.
+
+    No stand-in uses those. They only show whether the replacement was trained for the member, in
+    which case the outputs of its first version become the targets.
+    """
+    version = get_record(snapshot, keys.PUBLISHED, Published).lineage.schema_version
+    return {key for key, item in get_targets(snapshot).items() if item.release_version < version}
 
 
 def select_valid_versions(snapshot: Snapshot, versions: Iterable[int]) -> set[int]:
@@ -151,17 +161,25 @@ async def read_earlier_versions(metadata: MetadataStore, schema_version: int) ->
 
 
 def select_preserved_versions(
-    earlier_versions: dict[str, int], state: AggregatorState
+    snapshot: Snapshot, earlier_versions: dict[str, int], state: AggregatorState
 ) -> dict[str, int]:
-    """Return `earlier_versions`, or none of them if the replacement proves to have been untrained.
+    """Return `earlier_versions`, without the members for which a replacement seems untrained.
 
     Its first release then has nothing to preserve for the members that have not attended since,
-    and a stand-in would only keep them from gaining from the others.
+    and a stand-in would only keep them from gaining from the others. A recovery from drift halves
+    the losses too, so they do not decide for a member with targets from before that training.
     """
     has_fallen = [
         loss.latest < _UNTRAINED_LOSS_RATIO * loss.first for loss in state.losses.values()
     ]
-    return {} if 2 * sum(has_fallen) > len(has_fallen) else earlier_versions
+    if 2 * sum(has_fallen) <= len(has_fallen):
+        return earlier_versions
+    version = get_record(snapshot, keys.PUBLISHED, Published).lineage.schema_version
+    return {
+        key: earlier_versions[key]
+        for key, stored in get_targets(snapshot).items()
+        if key in earlier_versions and stored.release_version <= version
+    }
 
 
 def list_member_keys(member_id: str) -> list[str]:
@@ -195,17 +213,18 @@ def revoke_reference(member_id: str) -> Transaction:
 
 
 def plan_model_replacement(old_schema: ModelSchema, new_schema: ModelSchema) -> Transaction:
-    """Drop what the old model computed, and fail the running tasks.
+    """Drop the old model's results, and fail the running tasks.
 
     An absent member cannot send another reference, so those stay unless the inputs have changed.
+    Their targets stay too, for `list_replaced_ids`.
     """
     old_inputs, new_inputs = map(_find_inputs, (old_schema, new_schema))
     has_other_inputs = None not in (old_inputs, new_inputs) and old_inputs != new_inputs
-    prefixes = [keys.STAND_IN_TARGETS, keys.STAND_IN_RESULTS]
+    prefixes = [keys.STAND_IN_TARGETS, keys.REFERENCES] if has_other_inputs else []
     return Transaction(
         puts=dict.fromkeys((keys.STAND_IN_REVOCATION, keys.REFERENCE_DELETION), encode_json(True)),
         deletes=[keys.STAND_IN_STATE],
-        delete_prefixes=[*prefixes, keys.REFERENCES] if has_other_inputs else prefixes,
+        delete_prefixes=[keys.STAND_IN_RESULTS, *prefixes],
     )
 
 

@@ -38,10 +38,12 @@ from layerfair.rounds.stand_ins import (
     get_stand_in_state,
     get_valid_targets,
     list_member_keys,
+    list_replaced_ids,
     read_earlier_versions,
     select_preserved_versions,
 )
 from layerfair.server.model_context import ModelContext
+from layerfair.server.references import read_replacement
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.reader import ObjectLostError, open_reader, read_object
@@ -78,7 +80,9 @@ async def wait_until_due(context: ModelContext, timeout: float) -> bool:
     return True
 
 
-async def read_task(context: ModelContext) -> tuple[StandInTask, Published, Release | None] | None:
+async def read_task(
+    context: ModelContext,
+) -> tuple[StandInTask, Published, Release | RetainedVersion | None] | None:
     snapshot = await context.metadata.read(
         *_DUE_RANGES,
         *keys.SETTINGS_KEYS,
@@ -91,10 +95,11 @@ async def read_task(context: ModelContext) -> tuple[StandInTask, Published, Rele
         return None
     published, live = get_record(snapshot, keys.PUBLISHED, Published), get_settings(snapshot)
     checkpoint = await read_checkpoint(context.node.network, published)
-    references, release = get_references(snapshot), find_target_release(snapshot)
+    replacement = await read_replacement(context, snapshot) if list_replaced_ids(snapshot) else None
+    references, release = get_references(snapshot), replacement or find_target_release(snapshot)
     settings = build_settings(live.strategy, live.get_policy_settings())
     earlier_versions = await read_earlier_versions(context.metadata, context.schema_version)
-    preserved_versions = select_preserved_versions(earlier_versions, checkpoint.state)
+    preserved_versions = select_preserved_versions(snapshot, earlier_versions, checkpoint.state)
     task = StandInTask(
         request_stand_in(settings, checkpoint.state, preserved_versions),
         published.model.digest,
@@ -102,6 +107,7 @@ async def read_task(context: ModelContext) -> tuple[StandInTask, Published, Rele
         {key: stored.file.object_id for key, stored in get_valid_targets(snapshot).items()},
         release.model.digest if release else None,
         get_revision(snapshot, keys.STAND_IN_REVOCATION),
+        replacement.version if replacement else None,
     )
     return task, published, release
 

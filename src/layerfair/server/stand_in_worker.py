@@ -26,7 +26,7 @@ from layerfair.protocol.stand_in import StandInSummary
 from layerfair.protocol.stand_in_tasks import StandInResult, StandInTask
 from layerfair.rounds import keys
 from layerfair.rounds.model_store import open_model_store
-from layerfair.rounds.records import Published, get_record
+from layerfair.rounds.records import Published, RetainedVersion, get_record
 from layerfair.rounds.releases.records import Release
 from layerfair.rpc import PeerTable
 from layerfair.server import stand_in_store
@@ -103,7 +103,7 @@ async def _serve_tasks(
                 await complete_task(*due)
 
     async def complete_task(
-        task: StandInTask, published: Published, release: Release | None
+        task: StandInTask, published: Published, release: Release | RetainedVersion | None
     ) -> None:
         if published.lineage.schema_version != context.schema_version:
             raise UnavailableError("the model is being replaced")
@@ -157,7 +157,7 @@ class _ServerTaskStore:
     context: ModelContext
     task: StandInTask
     published: Published
-    release: Release | None
+    release: Release | RetainedVersion | None
 
     def read_files(self, member_ids: Iterable[str]) -> tuple[dict[str, bytes], dict[str, bytes]]:
         return self._run_coroutine(stand_in_store.read_references(self.context, member_ids))
@@ -208,7 +208,9 @@ async def _retry_call(function: Callable[P, Awaitable[T]], *args: P.args, **kwar
     return await function(*args, **kwargs)
 
 
-async def _read_model(context: ModelContext, published: Published | Release) -> Model:
+async def _read_model(
+    context: ModelContext, published: Published | Release | RetainedVersion
+) -> Model:
     cache, schema = context.node.scratch.models, context.schema
     await cache.ensure_cached(context.node.network, published.model)
     with cache.open(published.model.reference) as file:

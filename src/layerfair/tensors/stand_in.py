@@ -169,6 +169,17 @@ def compute_divergence(
     return max(float(total) / len(errors), 0.0), gradient
 
 
+def are_targets_similar(reference: Reference, targets: Targets, old_targets: Targets) -> bool:
+    """Return whether two models' outputs on the member's rows have a similar order and spread.
+
+    The order alone would match by chance for an untrained model with few inputs.
+    """
+    if targets.shape != old_targets.shape:
+        return False
+    new, old = _center_outputs(targets, old_targets, _get_output_kind(reference, old_targets))
+    return bool(2 * new @ old > _MIN_CORRELATION * (new @ new + old @ old))
+
+
 @contextmanager
 def _record_failure(failures: dict[str, str], member_id: str) -> Iterator[None]:
     try:
@@ -181,8 +192,7 @@ def _differentiate(
     reference: Reference, targets: Targets, seed: int, version: int, forward: Forward
 ) -> tuple[float, float, Gradients]:
     """Return the divergence, the outputs' correlation with the targets, and the gradients."""
-    # A classifier may return probabilities, which are compared as values.
-    output_kind = "values" if targets.min() >= 0 and targets.max() <= 1 else reference.output_kind
+    output_kind = _get_output_kind(reference, targets)
     hashes = hash_counters(seed, version * MIN_ROW_COUNT + np.arange(MIN_ROW_COUNT))
     row_indexes = (hashes % np.uint64(len(targets))).astype(np.int64)
     targets = targets[row_indexes]
@@ -197,12 +207,24 @@ def _differentiate(
         return divergence, _compute_correlation(outputs, targets, output_kind), gradients
 
 
-def _compute_correlation(outputs: NDArray[Any], targets: Targets, output_kind: OutputKind) -> float:
-    """Unlike the divergence, this has no unit, and ignores a growing confidence."""
+def _get_output_kind(reference: Reference, targets: Targets) -> OutputKind:
+    """A classifier may return probabilities, which are compared as values."""
+    return "values" if targets.min() >= 0 and targets.max() <= 1 else reference.output_kind
+
+
+def _center_outputs(
+    outputs: NDArray[Any], targets: Targets, output_kind: OutputKind
+) -> NDArray[np.float64]:
+    """Return both as flat rows, without their means."""
     arrays = np.array([outputs, targets], np.float64)
     if output_kind == "logits" and outputs.ndim > 1 and outputs.shape[-1] > 1:
         arrays -= arrays.mean(axis=-1, keepdims=True)
-    student, teacher = (arrays - arrays.mean(axis=1, keepdims=True)).reshape(2, -1)
+    return np.reshape(arrays - arrays.mean(axis=1, keepdims=True), (2, -1))
+
+
+def _compute_correlation(outputs: NDArray[Any], targets: Targets, output_kind: OutputKind) -> float:
+    """Unlike the divergence, this has no unit, and ignores a growing confidence."""
+    student, teacher = _center_outputs(outputs, targets, output_kind)
     if not teacher.any():  # Constant targets order no rows.
         return 1.0
     return float(student @ teacher / (np.linalg.norm(student) * np.linalg.norm(teacher) or 1))

@@ -85,8 +85,9 @@ def are_targets_valid(
 
     It must not bring back weights that a restore has discarded, or that an administrator has
     withdrawn by releasing an earlier version. `release_version` is that of the current release.
+    A replacement's first version counts as a release, since the administrator has chosen it.
     """
-    is_withdrawn = targets_version > release_version
+    is_withdrawn = targets_version > max(release_version, lineage.schema_version)
     return not is_withdrawn and lineage.is_ancestor(targets_version, latest_version)
 
 

@@ -71,6 +71,7 @@ _RESTRICTED_ROUTES: dict[CredentialRole, set[str]] = {
         "GET /v1/model",
         f"GET {TASK_PATH}",
         "GET /v1/release",
+        "GET /v1/admin/versions/{version}/model",
         f"PUT {TARGETS_PATH}",
         f"POST {REFERENCES_PATH}",
         f"PUT {RESULT_PATH}",

@@ -1,6 +1,7 @@
 """A stand-in worker that the operator runs, on any machine that reaches the servers' API."""
 
 import base64
+import hashlib
 import json
 import logging
 import math
@@ -11,6 +12,7 @@ from threading import Event
 from typing import Any
 from urllib.parse import urlencode
 
+import numpy as np
 from torch import nn
 
 from layerfair.client import ApiError, Client, Model
@@ -26,6 +28,7 @@ from layerfair.protocol.stand_in_tasks import (
     StandInResult,
     StandInTask,
 )
+from layerfair.tensors.model_file import view_weights
 from layerfair.torch.worker.forward import open_forward
 from layerfair.torch.worker.solver import TaskSolver
 from layerfair.torch.worker.task_runner import TaskRunner
@@ -78,6 +81,7 @@ def _parse_task(document: Mapping[str, Any]) -> StandInTask:
         document["target_ids"],
         document["release_digest"],
         document["revocation_token"],
+        document.get("replacement_version"),
     )
 
 
@@ -119,10 +123,24 @@ class _RemoteTaskStore:
         )
 
     def fetch_release(self, model: Model) -> Model | None:
+        if (version := self.task.replacement_version) is not None:
+            return self._fetch_replacement(model, version)
         release = self.client.fetch_release()
         if release is None or release.digest != self.task.release_digest:
             return None
         return replace(model, published_weights=release.published_weights)
+
+    def _fetch_replacement(self, model: Model, version: int) -> Model | None:
+        path = f"/v1/admin/versions/{version}/model"
+        try:
+            content = self.client.transport.request_bytes("GET", path)
+        except ApiError as error:
+            if error.code != "not_found":
+                raise
+            return None
+        if hashlib.sha256(content).hexdigest() != self.task.release_digest:
+            return None
+        return replace(model, published_weights=view_weights(np.frombuffer(content, np.uint8))[0])
 
     def read_latest_version(self) -> int:
         return int(self.client.get_status()["published_version"])
