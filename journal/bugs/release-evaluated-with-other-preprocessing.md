@@ -11,6 +11,7 @@
   A loop that prepares its rows for each model would need another `evaluate` in every adapter.
   Recording which keys a program reads from the result of `fetch_attachments` would miss a file that it gets in another way, and then compare on the wrong rows.
 - **Same mistake elsewhere:** The comparison of challengers, `update_scorer` and `model release` also counted documents. All now share `select_input_digests`.
+  A review found that `update_scorer` still failed once a release had a licence that the previous scorer lacked (`test_licence_in_a_later_release_needs_no_preprocess`).
 - **Remains:** A restarted loop evaluates the last version before the change on the new rows, because it must train on that version.
   Withholding that score would leave the round without any if all members restart, so it could not commit. References of absent members keep the old preprocessing,
   and a loop that passes another added file in `attachments` skips comparisons (the last case of `test_added_licence_does_not_stop_comparisons` is an expected failure).

@@ -129,6 +129,17 @@ def test_previous_scorer_is_judged_with_its_own_attachments(cluster, tmp_path):
     assert update_scorer(*arguments, preprocess=preprocess, refit=False).score == first.score
 
 
+def test_licence_in_a_later_release_needs_no_preprocess(cluster, tmp_path):
+    path, model = tmp_path / "scorer.onnx", create_model(TRUE_WEIGHT)
+    arguments = release_model(cluster, model), model, path, TRAINING, VALIDATION
+    update_scorer(*arguments, refit=False)
+    (licence_path := tmp_path / "LICENSE").write_text("text")
+    run_command(cluster.admin_kit, "attachment", "add", licence_path)
+    release_model(cluster, create_model([2 * value for value in TRUE_WEIGHT]))
+    assert update_scorer(*arguments, refit=False).previous
+    assert "LICENSE" in Scorer(path).attachments
+
+
 def test_local_tensors_start_from_the_release_and_then_from_the_loop(cluster, tmp_path):
     path, model = tmp_path / "scorer.onnx", create_model([0.0] * 4)
     arguments = release_model(cluster, create_model(TRUE_WEIGHT)), model, path, TRAINING, VALIDATION

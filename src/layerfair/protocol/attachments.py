@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Mapping
+from typing import TypeVar
 
 from typing_extensions import TypedDict
 
@@ -14,6 +15,8 @@ CHECKSUMS_NAME = "SHA256SUMS"
 _EXPORT_NAMES = (MODEL_NAME, PUBLISHED_NAME, CARD_NAME, REPORT_NAME, DECISION_NAME, CHECKSUMS_NAME)
 _WINDOWS_INVALID_NAME = re.compile(r"(con|prn|aux|nul|com\d|lpt\d)(\..*)?|.*\.", re.IGNORECASE)
 _DOCUMENT_NAME = re.compile(r"(?i)(licen[cs]e|notice|copying)(\.txt)?|.+\.(md|rst|pdf)")
+
+Content = TypeVar("Content", str, bytes)
 
 
 class Attachment(TypedDict):
@@ -45,9 +48,9 @@ def is_valid_on_windows(name: str) -> bool:
     return not _WINDOWS_INVALID_NAME.fullmatch(name)
 
 
-def omit_documents(digests: Mapping[str, str]) -> dict[str, str]:
+def omit_documents(files: Mapping[str, Content]) -> dict[str, Content]:
     """Keep the files that can affect how rows are prepared."""
-    return {name: item for name, item in digests.items() if not _DOCUMENT_NAME.fullmatch(name)}
+    return {name: item for name, item in files.items() if not _DOCUMENT_NAME.fullmatch(name)}
 
 
 def select_digests(revisions: Iterable[Attachment], version: int | None = None) -> dict[str, str]:

@@ -17,7 +17,7 @@ from layerfair.client import Client, Release
 from layerfair.client.attachments import download_attachments, list_attachments
 from layerfair.client.state import lock_state
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.attachments import select_input_digests
+from layerfair.protocol.attachments import omit_documents, select_input_digests
 from layerfair.protocol.models import DEFAULT_MODEL
 from layerfair.protocol.primary_metric import describe_metric, resolve_metric_name
 from layerfair.scoring.comparison import Comparison, compare_logits, compute_score
@@ -113,7 +113,7 @@ def update_scorer(
         previous_comparison = best_comparison = baseline_comparison = best = None
         if previous:
             rows = validation
-            if previous.attachments != attachments:
+            if not _have_equal_inputs(previous.attachments, attachments):
                 try:
                     rows = prepare_rows("validation_rows", validation_rows, previous.attachments)
                 except ConfigurationError as error:
@@ -125,7 +125,7 @@ def update_scorer(
             previous_comparison = compare_with(str(path), _run_scorer(previous, rows)["logits"])
             # Comparing with the best earlier scorer too keeps small falls from adding up.
             best = Scorer(best_path) if best_path.exists() else None
-            if best and best.attachments == previous.attachments:
+            if best and _have_equal_inputs(best.attachments, previous.attachments):
                 best_comparison = compare_with(str(best_path), _run_scorer(best, rows)["logits"])
             else:
                 best, best_comparison = previous, previous_comparison
@@ -157,6 +157,10 @@ def update_scorer(
             if is_best:
                 best_path.unlink(missing_ok=True)
     return report
+
+
+def _have_equal_inputs(attachments: dict[str, bytes], other: dict[str, bytes]) -> bool:
+    return omit_documents(attachments) == omit_documents(other)
 
 
 def _check_latest_attachments(client: Client, release: Release) -> None:
