@@ -52,6 +52,17 @@ def test_export_of_a_retired_model_skips_the_version_with_rejected_updates(tmp_p
         assert "aborted" in run_command(kit, "model", "list", "--model", "ach")
 
 
+def test_retirement_keeps_the_committed_version_before_an_aborted_one(tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.1, evaluation_timeout=0.1) as cluster:
+        kit, committed = cluster.admin_kit, publish_uncommitted_version(cluster)
+        run_command(kit, "model", "rollback", 0, "--model", "ach")
+        assert connect_to_model(cluster, "ach")[0].wait_for_report(2)["is_aborted"]
+        run_command(kit, "models", "retire", "ach")
+        options = ("--model", "ach", "--output", tmp_path / "final.safetensors")
+        assert "not retained" in run_command(kit, "model", "export", 0, *options, expected_code=1)
+        assert committed.digest in run_command(kit, "model", "export", 1, *options)
+
+
 def test_wait_for_a_replacement_ends_once_the_model_is_retired(tmp_path, monkeypatch):
     monkeypatch.setattr(promotion, "_PROGRESS_SECONDS", 0)
     with start_cluster(tmp_path, round_seconds=0.1, evaluation_timeout=600) as cluster:

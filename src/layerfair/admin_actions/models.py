@@ -224,10 +224,16 @@ def plan_retirement(snapshot: Snapshot, record: ModelRecord) -> Change:
     for number in range(first_number, get_record(model, keys.OPEN_ROUND, OpenRound).number + 1):
         key = keys.build_key(keys.REJECTIONS, number)
         puts[key] = encode_json(reasons | (find_record(model, key, dict[str, str]) or {}))
+    versions = list_records(model, keys.VERSIONS, RetainedVersion)
+    # An aborted round also advances `committed_version`, although its updates are rejected.
+    kept_version = max(
+        (v.version for v in versions if v.version <= committed_version and not v.is_aborted),
+        default=0,
+    )
     expired_keys, aborted_versions = [], {}
-    for retained in list_records(model, keys.VERSIONS, RetainedVersion):
+    for retained in versions:
         key = keys.build_key(keys.VERSIONS, retained.version)
-        if not retained.is_pinned and retained.version < committed_version:
+        if not retained.is_pinned and retained.version < kept_version:
             expired_keys.append(key)
         elif has_uncommitted_updates(model, retained.model):
             aborted_versions[key] = encode_json(replace(retained, is_aborted=True))
