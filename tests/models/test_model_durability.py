@@ -159,7 +159,7 @@ def test_move_carries_every_model_and_its_pending_updates(tmp_path):
 
 
 def test_each_model_has_its_own_archive_also_after_a_disk_is_lost(tmp_path, monkeypatch):
-    constants = {"EVALUATION_WINDOW_ROUNDS": 1, "_BATCH_ROUNDS": 2}
+    constants = {"EVALUATION_WINDOW_ROUNDS": 1, "BATCH_ROUNDS": 2}
     constants = {f"coordinator.archiving.{name}": value for name, value in constants.items()}
     Injector(tmp_path, monkeypatch, constants=constants)
     with start_cluster(tmp_path, server_count=3, round_seconds=0.05, max_staleness=0) as cluster:
