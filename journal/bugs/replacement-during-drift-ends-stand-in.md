@@ -7,6 +7,7 @@
 - **Fix:** The worker runs the replacement's first version on each member's rows. If the concordance of those outputs with the old targets, without their means, is above 0.75, they become the targets,
   and the losses no longer matter for that member. Otherwise the earlier rules apply. The old targets are never trained on. The limit is that of a diverged member, and was not tuned.
   The tester's case ends at 92.0. Its rounds are shorter than the worker's start; with a wait for the worker in each round, it ends at 95.7.
+  With that wait, a drift that starts three rounds after the replacement ends at 95.7 too, and one that starts four rounds before it at 91.7.
 - **Tried:** Keeping the old targets if the worker's first result correlates with them. That depended on the worker's delay, and the tester's case ended at 74.2. It also undid a replacement by an earlier export,
   which was meant to discard a release with wrong labels: the absent members' accuracy fell from 85.9% to 58.4%. It now stays at 86.5% or more, as before.
 - **Cost:** The worker computes every member's targets once more. Its role may download retained versions. A worker of 0.5.0 sends no result while old targets await the comparison.
