@@ -63,6 +63,22 @@ def test_retirement_keeps_the_committed_version_before_an_aborted_one(tmp_path):
         assert committed.digest in run_command(kit, "model", "export", 1, *options)
 
 
+def test_retirement_is_refused_while_the_release_is_an_aborted_version(tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.1, evaluation_timeout=0.1) as cluster:
+        kit, committed = cluster.admin_kit, publish_uncommitted_version(cluster)
+        member, options = connect_to_model(cluster, "ach")[0], ("--model", "ach")
+        run_command(kit, "cluster", "set", "release_approval=manual", *options)
+        run_command(kit, "model", "release", 2, *options)
+        run_command(kit, "model", "rollback", 1, *options)
+        member.fetch_model(2)
+        assert member.get_json("/v1/releases/latest")["version"] == 2
+        error = run_command(kit, "models", "retire", "ach", expected_code=1)
+        assert "a round that was aborted" in error
+        run_command(kit, "model", "release", 1, *options)
+        run_command(kit, "models", "retire", "ach")
+        assert member.request("GET", "/v1/release").body == committed.content
+
+
 def test_wait_for_a_replacement_ends_once_the_model_is_retired(tmp_path, monkeypatch):
     monkeypatch.setattr(promotion, "_PROGRESS_SECONDS", 0)
     with start_cluster(tmp_path, round_seconds=0.1, evaluation_timeout=600) as cluster:

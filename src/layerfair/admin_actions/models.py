@@ -176,12 +176,18 @@ def _is_uncommitted(model: Snapshot, release: Release) -> bool:
     # A restore renumbers the published version, but not the version of a release.
     is_later = release.version > get_record(model, keys.COMMITTED, int)
     is_latest = is_later or release.model == published.model
-    return is_latest and has_uncommitted_updates(model, published.model)
+    return release.is_aborted or (is_latest and has_uncommitted_updates(model, published.model))
 
 
 def _refuse_uncommitted_release(model: Snapshot) -> None:
     """Nothing could replace a release after the retirement had rejected its updates."""
-    if (release := get_releases(model).current) and _is_uncommitted(model, release):
+    if (release := get_releases(model).current) and release.is_aborted:
+        raise RequestError(
+            "conflict",
+            f"release {release.number} includes the rejected updates of a round that was aborted; "
+            "release another version before the retirement",
+        )
+    if release and _is_uncommitted(model, release):
         version = get_record(model, keys.PUBLISHED, Published).version
         raise RequestError(
             "conflict",
