@@ -101,3 +101,18 @@
   The divergence itself has the outputs' unit, and was 0.15 in runs that lost 1.8 and 9.5.
   **A wrong guess:** that this means forgetting. A reviewer's members left after an early release, and counted as diverged while their accuracy rose from 66% to 96%. The text now says only what was measured.
 - **Tests:** `test_status_counts_represented_members_whose_targets_the_model_has_left`. `test_release_falls_by_at_most_four_points_in_every_run` is expected to fail.
+
+## A group that differs only by a code
+
+A tester's absent group fell from an AUC of 89 to 67 with a stand-in. It shares the others' inputs except for a region code, and the others' fraud moves to another column in round 50.
+The group's AUC in one process, on three seeds, as release / latest version:
+
+| | Round 60 | Round 80 | Round 200 |
+|---|---|---|---|
+| It attends | 86 / 83, 81 / 75, 84 / 82 | 90 / 90, 81 / 83, 87 / 87 | 90 / 90, 90 / 90, 87 / 87 |
+| With a stand-in | 90 / 61, 90 / 56, 87 / 77 | 67 / 81, 60 / 64, 83 / 87 | 76 / 90, 60 / 78, 87 / 88 |
+| Without | 90 / 48, 90 / 43, 87 / 58 | 50 / 49, 49 / 50, 55 / 51 | 50 / 52, 49 / 48, 55 / 47 |
+
+So the stand-in works, but the model must first learn to read the code, which costs up to 15 points even if the group attends. The status reports the group as diverged.
+The release can then keep the fall, because the present members gain nothing from the recovery. Releasing a tie once the group's outputs have recovered was not tried:
+the servers know only whether the latest version is diverged, and not by how much the release and a candidate are.
