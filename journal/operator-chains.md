@@ -46,3 +46,4 @@ so the chain now makes one. Seeds 2 to 4 were stopped unfinished after 19 minute
 
 The search for an erased ID first omitted the shards, where compression and stripes can hide it. It now reads them, the spare files and the operator's directory. It also requires that each
 archive segment, checkpoint and large value from before the erasure's end is either in the searched backup or deleted. The test ends the holds of killed commands, and excuses the writes of killed servers, since both expire only after minutes.
+Seeds 1, 31, 32 and 33 passed, with 9 verified erasures, 40 such objects that were deleted, and 86 killed servers.

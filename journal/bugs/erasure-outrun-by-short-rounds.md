@@ -8,4 +8,5 @@
 - **Not chosen:** Faster passes, or archiving a partial batch, only move the race. Rewriting the rounds of a training model [was rejected before](../erasure.md).
   An unlimited wait would let one lost segment of the archive stop all training, so three rounds wait for a minute each.
 - **Cost:** With rounds shorter than the remaining work, one round is longer by that work. The coordinator reads one more key with the state of the rounds.
-- **Tests:** `tests/admin/test_erasure_deadline.py`
+- **Result:** The first case took 47 rounds. Three small servers whose coordinator was killed twice took 41, without a delay. The case of 80 rounds was not repeated.
+- **Tests:** `tests/admin/test_erasure_deadline.py`. Without the fix, its test with a real server failed in one of two runs, and two unit cases always fail.
