@@ -3,7 +3,7 @@
 ## Release 0.6.0 against 0.5.0
 
 Commit 1db2173a and release 0.5.0 (e91ea723) ran `benchmarks/fairness_commits.py` on the unused seeds 61000-61004, on 32 cores for 37 minutes. FedAvg, pooled data and the plain mean ran on another machine.
-Changes are paired, in points, ± the standard error. No group of tasks falls beyond noise, but [single tasks do](#falls-and-their-causes).
+Changes are paired, in points, ± the standard error. No group of tasks falls beyond noise, but [single tasks did](#falls-and-their-causes). Of those, only `ratings` fell again [on new seeds](#the-falls-on-new-seeds).
 
 | Mean over | Pairs | Release: worst 10% | Release: mean | Other |
 | --- | --- | --- | --- | --- |
@@ -15,7 +15,7 @@ Changes are paired, in points, ± the standard error. No group of tasks falls be
 | False references | 40 | | 0.0 ± 0.1 for the present | The absent group loses 0.0 ± 0.2 more |
 | Dishonest updates | 235 | +0.1 ± 0.1 | | Latest: 0.0 ± 0.0 |
 
-**Not run,** for lack of CPU time: `wabash-2000`, `large`, and dishonest updates in `wabash-short`, `wabash-adamw`, `digits-40-join-300`, half of `demo-join-300` and most of `bookings` (195 of 450 pairs).
+**Not run** on these seeds, for lack of CPU time: `wabash-2000`, `large`, and dishonest updates in `wabash-short`, `wabash-adamw`, `digits-40-join-300`, half of `demo-join-300` and most of `bookings` (195 of 450 pairs).
 The main tasks ran only in the fairness benchmark, not again with the release benchmark's extra rounds. Commit 9db13951 later changed which falls on a lost candidate are kept.
 
 ### Falls and their causes
@@ -42,6 +42,36 @@ and the absent group with `near-majority` references (-0.8 ± 0.3). Five changes
   So this is the [known failure under drift](bugs/long-absence-release-falls.md) on another trajectory. Whether it has become more frequent is not known.
 - **`demo-join-300` with a dishonest member loses 0.7 ± 0.2,** over four attacks (invert, negate and their late forms) that ran afterwards on another machine. It was not traced.
 - **A wrong guess:** that `clinics` falls. It was -2.6 ± 1.0 on four seeds, +1.7 ± 2.0 on ten others, and -0.9 ± 1.9 on the five above.
+
+### The falls on new seeds
+
+Among so many tasks, the lowest are partly chance. So they ran again on unused seeds from 71000, on four cores, with some of the pairs that had not run. The new code has the
+[test of the smallest members' mean](bugs/group-of-small-members-falls.md#the-mean-of-the-smallest-members), but not the later changes to AUCs without a matrix, sketched lengths and model replacements.
+In 21,897 checks, that test refused no candidate that the count of falls had passed.
+
+| Task | Pairs | Change of the release's worst 10% | Before |
+| --- | --- | --- | --- |
+| `bookings` | 15 | +0.7 ± 1.1 | -2.5 ± 1.2 |
+| `drift-1150-adamw`, the absent group | 15 | -1.2 ± 1.7 | -4.3 ± 2.1 |
+| `drift-shift` | 15 | -0.2 ± 0.4 | -1.5 ± 0.5 |
+| `demo-join-300`, four attacks | 32 | +0.1 ± 0.1 | -0.7 ± 0.2 |
+| **`ratings`** | 6 | **-1.5 ± 0.6** | -1.5 ± 0.6 |
+| `bookings`, eight attacks | 16 | +2.1 ± 1.2 | |
+| `digits-40-join-300`, eight attacks | 34 | -0.1 ± 0.1 | |
+| `wabash-short`, six attacks | 6 | +0.9 ± 1.6 | |
+| `wabash-adamw`, five attacks | 5 | +1.5 ± 1.5 | |
+| `wabash-2000` | 1 | +1.3 | |
+| `large` | 1 | -5.0, and +0.1 in the mean | |
+
+- **`ratings` is the cost of two fixes.** A column identifies each user. On four of these seeds, it changes by -1.6 ± 0.6, but by -0.7 ± 0.3 without the
+  [stricter similarity](bugs/distinct-members-count-as-similar.md), and by -0.5 ± 0.3 if references are sent only after a release. Both give more members a stand-in, and both stay: the old similarity cost absent groups 35 points,
+  and a member that leaves before a release would have no reference. Its mean falls by 1.0 ± 0.2.
+- **A wrong guess:** that `bookings` pays for its stand-ins. Over all 35 seeds it changes by about -1.1, and on ten of the new ones, references gain it 1.4 ± 1.1.
+- Over all 25 seeds, the absent group of `drift-1150-adamw` loses about 2.4 more. A small rise of the failure's frequency is not excluded.
+- One pair says little about `large`, whose worst 10% are two members, and ranged from 44 to 86 in an earlier release. Here they end at 50, and all members at 88.
+- In one of the 34 `digits-40-join-300` pairs, the release gave the late member 64 instead of 85. The other 33 releases are equal, to a point.
+
+With references against without, the release's worst 10% change by -3.3 ± 1.0 in `ratings` (3 seeds), -0.9 ± 0.3 in `regional` (5), -12.2 ± 4.1 in `bookings-shift` (5) and -2.3 ± 1.2 in `drift-shift` (10).
 
 ### The worst 10% on the release
 
