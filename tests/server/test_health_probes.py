@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from layerfair.config import Limits
 from layerfair.rpc import PeerTable, ServerHealth
 from layerfair.server.health import HealthMonitor
 from layerfair.server.link_probes import _LinkProbe
@@ -26,7 +27,7 @@ def table():
 
 
 def create_monitor(table, server_index):
-    config = SimpleNamespace(server_index=server_index)
+    config = SimpleNamespace(server_index=server_index, limits=Limits())
     node = SimpleNamespace(table=table, config=config, reserved_bytes=0)
     maintainer = SimpleNamespace(
         is_complete=True, missing_shard_count=0, has_unverified_shards=False
