@@ -52,7 +52,21 @@ Each entry is one campaign's longest stall or wait of a member, in seconds. Bold
 | With stand-ins | | 3.4 | 5.9, 4.8, 5.3 | 4.1, 3.3 |
 
 The fourth column spans the commits of the fixes. **These runs do not show a gain at equal load,** and the first column's load was not repeated. One pair of `throttled_roles` side by side published 30 and 27 versions,
-with and without most of the fixes. `throttled_roles` and `lost_write` stay within 2-4 s of the limit with three cores, and can exceed it with two. No campaign was run ten times in a row.
+with and without most of the fixes. `throttled_roles` and `lost_write` stay within 2-4 s of the limit with three cores, and can exceed it with two.
+
+### Ten runs of each
+
+Each unchanged campaign then passed ten runs in a row, on five successive commits from c5d63b79 to 35bccba4, without a further fix for stalls. One ran at a time on four cores of its own, except that two runs with stand-ins had two cores.
+A few runs shared their cores with short checks. Other tests kept the machine's other cores busy, at load averages of 54 to 118. The last six runs of each, and seven with stand-ins, followed the start of a full test run on other cores.
+
+| Campaign | Longest stall or wait of a member in each run (s) |
+|---|---|
+| `throttled_roles` | 10.4, 10.6, 11.2, 10.9, 9.1, 10.9, 9.2, 8.9, 10.1, 9.9 |
+| `lost_write` | 12.7, 7.4, 6.8, 9.9, 5.7, 9.4, 5.8, 6.4, 5.5, 5.9 |
+| `cut_roles` | 8.1, 8.8, 6.9, 8.9, 6.9, 7.9, 8.6, 8.8, 9.0, 8.8 |
+| With stand-ins | 2.5, 3.9, 4.3, 2.4, 4.4, 3.5, 3.2, 3.8, 3.6, 3.3 |
+
+Five servers on two cores were not run again. That stall has no expected-failure test: it is a duration that depends on the servers' share of the CPU, and no count of requests or rounds exceeds a promise.
 
 ## What remains
 
