@@ -59,7 +59,8 @@ The percentage of refusals by all rules, before and after, on the unused seeds 5
 | 300 small members of 600 do not change, and k lie | 77, 77 | 85, 85 |
 
 **Cost:** In 12 settings without a clear fall, false refusals rose by at most 1 in 100 with honest members, and 5 with k liars. The last row is the cost of the older rules:
-with all 30 liars, one honest fall by chance exceeds k (47 and 22), and the count measures gains from the median.
+with all 30 liars, one honest fall by chance exceeds k (47 and 22), and the count measures gains from the median. That is open, and
+`test_liars_among_many_small_members_block_no_better_candidate` is its expected failure.
 
 ## The bound
 

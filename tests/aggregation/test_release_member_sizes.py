@@ -101,6 +101,21 @@ def test_clear_gain_of_small_members_is_released(metric):
     assert set(outcomes) == {"won"}
 
 
+@mark_known_issue("an honest member's fall by chance adds to those that k liars claim")
+def test_liars_among_many_small_members_block_no_better_candidate():
+    outcomes = {False: [], True: []}
+    for seed in range(4):
+        for has_liars in outcomes:
+            alliance = Alliance(seed, 600, small_share=0.5, tiny_share=0)
+            candidate, release = np.where(alliance.is_small, 0.75, 0.85), np.full(600, 0.75)
+            if has_liars:
+                liar_indices = np.flatnonzero(alliance.is_small)[: alliance.outlier_limit]
+                candidate[liar_indices], release[liar_indices] = 0.01, 0.99
+            outcomes[has_liars].append(alliance.decide_candidate("auc", candidate, release))
+    assert set(outcomes[False]) == {"won"}
+    check_promise(set(outcomes[True]) == {"won"}, outcomes[True])
+
+
 @pytest.mark.parametrize("metric", METRICS)
 @pytest.mark.parametrize(("gain", "expected_outcome"), [(0.03, "won"), (-0.03, "lost")])
 def test_noise_of_members_with_one_or_two_fraud_rows_decides_nothing(
