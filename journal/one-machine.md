@@ -156,4 +156,16 @@ rise from that figure shows no gain. An idle server among nine uses more CPU in 
 With 15 servers, a burst of uploads costs about a tenth less CPU.
 
 The round of 600 members did not finish before the timeout in any run. `release_cost.py` gave one figure, 0.93 s for 0.5.0 without candidates. `commands.py` and
-`shard_verification.py` were not run. The manual keeps the previous figures of those four.
+`shard_verification.py` were not run.
+
+## Four more scripts, at 7488cfd4
+
+Those four then ran at once, on 8 disjoint cores each, three times. The nine models of `round.py` matched float64. They did not alternate with 0.5.0, whose figures are from another day, so the differences show no gain or loss.
+
+| Measurement | Three runs |
+|---|---|
+| 600 members and 50,000 parameters, rounds 1 to 3 (s) | 11.74, 7.41, 7.83; 10.76, 6.43, 7.27; 10.34, 6.68, 7.07 |
+| Close to download with 4 members, without candidates; with them (s) | 1.01, 0.95, 0.98; 0.92, 0.92, 0.89 |
+| `status`; `backup create`; `member add --csv` (s) | 0.45, 0.42, 0.42; 1.93, 1.77, 2.02; 6.55, 6.17, 6.34 |
+| Start of a restored server with 1,000 rounds (s) | 31.6, 32.2, 27.6 |
+| Verification of 1.0 GB of shards; `dd` (s) | 1.3, 1.0, 1.0; 0.3 in each |

@@ -104,8 +104,34 @@ The new rounds with that worker took 3.5-4.1 s from the close to a download, and
 
 These are in the records of the changes: [Gram passes](gram-pipeline.md), [passes by the layers' owners](passes-by-owners.md), [incremental passes](incremental-passes.md),
 [reads, assembly and download](close-path.md), [the control process](control-process-load.md), [reports](incremental-reports.md), [the fetch](lost-site.md), [a round's servers](round-servers.md)
-and [stand-ins](stand-in-speed.md). **Not every change has three alternating runs of its own against e91ea723.** Those of the Gram passes, of the owners' passes and of the close path were compared
-with it as three groups. Stand-ins, reports and the fetch were compared with later commits, and the choice of servers has single runs.
+and [stand-ins](stand-in-speed.md). Those records compare groups of changes, or later commits. The stand-ins' gain is in the table above and in their record.
+
+To separate the others, the commit after each change ran in turn with e91ea723, three times, on one VM with 32 cores and etcd 3.5.16. Each row's gain is its difference from the row above.
+
+```sh
+python benchmarks/round.py local --servers 5 --members 1000 --live 500 --rounds 4 --parameters 5e6 --downloads headers \
+    --processes 16 --transfers 4 --observer --read-reports --kill-round 4 --kill-count 2 --kill-delay 0.2
+```
+
+| Commit, and what it adds | Close to download, round 2 (s) | Round 3 (s) | Two servers killed (s) | Report p99 (s) | Servers' core-s |
+|---|---|---|---|---|---|
+| e91ea723 | 3.74, 2.67, 3.64 | 4.13, 3.32, 3.42 | 6.36, 6.20, 7.59 | 0.70, 0.63, 0.81 | 182, 161, 175 |
+| cc9b4041: the bug fixes, and shard lookups | 4.04, 2.96, 4.34 | 5.04, 2.93, 3.64 | 7.92, 5.60, 6.11 | 1.25, 0.71, 0.81 | 196, 166, 179 |
+| e1292dce: passes by owners | 3.23, 5.82, 3.59 | 3.27, 3.82, 4.28 | 6.88, 7.81, 7.37 | 0.76, 0.94, 0.71 | 182, 188, 174 |
+| 0f2f0f8a: incremental passes | 2.77, 3.46, 3.12 | 3.12, 3.91, 3.60 | 6.69, 6.14, 6.95 | 0.63, 0.82, 0.80 | 158, 169, 175 |
+| 451eee3f: overlapped Gram passes | **2.48, 2.74, 2.19** | **2.54, 3.00, 2.49** | 6.41, 7.65, 6.45 | 0.76, 1.34, 0.74 | 158, 166, 162 |
+| 9f68015f: reports, and the control process | 2.33, 2.36, 2.32 | 2.42, 2.51, 2.35 | 7.51, 5.04, 5.02 | **0.42, 0.69, 0.34** | **138, 143, 144** |
+| 0b29709b: reads, assembly, download and the last Gram pass | **1.75, 2.01, 1.72** | **1.75, 1.81, 1.94** | 4.38, 7.85, 6.44 | 0.47, 0.42, 0.40 | 136, 141, 134 |
+| *In a second VM:* e91ea723 | 3.81, 3.45, 4.56 | 4.11, 3.42, 4.26 | 7.17, 7.29, 6.95 | 0.90, 0.68, 1.22 | 205, 171, 231 |
+| 0b29709b | 1.61, 1.81, 1.97 | 1.71, 1.76, 1.91 | 6.77, 8.06, 4.66 | 0.40, 0.39, 0.52 | 138, 137, 155 |
+| 7bb3b445: the fetch, and a round's servers | 2.01, 1.67, 2.07 | 1.96, 1.73, 1.89 | 5.18, 4.83, 5.05 | 0.43, 0.42, 0.47 | 148, 138, 137 |
+| 7488cfd4: later fixes | 2.01, 1.96, 1.68 | 1.81, 1.72, 2.08 | 5.02, 5.37, 4.68 | 0.38, 0.49, 0.43 | 140, 154, 137 |
+
+Bold figures lie wholly below the row above. Report p99 and CPU time are of round 3. The overlapped Gram passes and the close path each gain about 0.6 to 1 s, and the reports and the control process 12% of the CPU time.
+**The two changes of the passes show no gain here,** and the fetch's lies within the range of the row above. This load has no distance between its servers and a fifth of the target's rows and values, so it understates
+changes that save round trips or passes over many rows. The first VM's host was busy: the cores waited for it for up to 1,400 s in a sequence of 900 s.
+
+All versions matched float64, except two of one run of 0b29709b, whose verification reached the sequence's timeout. That timeout also left the last two commits to the second VM.
 
 A small federation neither gains nor loses. With 20 members and five servers on 32 cores, the third round took 1.87-2.15 s before and 1.78-1.88 s after, in three alternating, verified runs.
 
