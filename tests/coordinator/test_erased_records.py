@@ -15,6 +15,7 @@ from layerfair.aggregation.records import BufferState
 from layerfair.archive.frames import ArchivedRound, decode_content, encode_frame, split_frames
 from layerfair.archive.index import ArchiveIndex
 from layerfair.backup.manifest import build_snapshot
+from layerfair.config import RoundSettings
 from layerfair.coordinator import erasure
 from layerfair.coordinator.closed_round import _drop_unlisted_members
 from layerfair.coordinator.erased_records import (
@@ -26,13 +27,16 @@ from layerfair.coordinator.erased_records import (
 from layerfair.metadata import Transaction
 from layerfair.protocol.receipts import Receipt
 from layerfair.rounds import keys
+from layerfair.rounds.erasures import Erasure
 from layerfair.rounds.pseudonyms import replace_member_ids
 from layerfair.rounds.receipts import UpdateOutcome
 from layerfair.rounds.records import (
     Checkpoint,
     CommittedRound,
+    OpenRound,
     Published,
     RoundRecord,
+    Update,
     get_record,
     list_evaluations,
 )
@@ -189,3 +193,34 @@ async def test_keys_of_five_thousand_erased_members_are_deleted(store, monkeypat
     snapshot = await store.read(*map(keys.build_range, MEMBER_KEY_PREFIXES))
     remaining_ids = [keys.parse_last_part(entry.key) for entry in snapshot.list("")]
     assert remaining_ids == ["stayer"] * len(MEMBER_KEY_PREFIXES)
+
+
+async def test_paused_round_with_more_updates_than_one_transaction_holds(store, monkeypatch):
+    """Renaming 8,400 keys takes 16,800 operations, and a transaction has at most 16,384."""
+
+    async def commit(transaction):
+        return await store.commit(transaction) is not None
+
+    async def read_checkpoint(name):
+        return Checkpoint()
+
+    erasures = [Erasure(f"erased-{index}", f"member-{index}", 0.0) for index in range(1050)]
+    records = {item.key: item for item in erasures} | {
+        keys.CONFIGURED_SETTINGS: RoundSettings(),
+        keys.SETTINGS: {"paused": True},
+        keys.OPEN_ROUND: OpenRound(2, 0.0),
+        keys.PUBLISHED: Published(1, MODEL, 0),
+        keys.COMMITTED: 1,
+    }
+    for item in erasures:
+        for update_id in "abcdefgh":
+            update = Update(item.member_id, update_id, 0, 1.0, 100, 1, "digest", MODEL.reference)
+            records[keys.build_key(keys.UPDATES, item.member_id, update_id)] = update
+    await commit(Transaction(puts={key: encode_json(value) for key, value in records.items()}))
+    eraser = erasure.Eraser(SimpleNamespace(commit=commit, metadata=store))
+    monkeypatch.setattr(eraser, "_read_model", lambda name, *ranges: store.read(*ranges))
+    monkeypatch.setattr(eraser, "_read_latest_checkpoint", read_checkpoint)
+    assert await eraser.advance_erasures() is None
+    entries = (await store.read(keys.build_range(keys.UPDATES))).list(keys.UPDATES)
+    assert len(entries) == 8400
+    assert {entry.key.split("/")[1] for entry in entries} == {item.pseudonym for item in erasures}

@@ -17,6 +17,7 @@ from layerfair.admin.invitations import invite_members
 from layerfair.admin.session import open_session
 from layerfair.backup.manifest import build_snapshot
 from layerfair.client.joining import join_deployment
+from layerfair.config import Limits
 from layerfair.errors import RequestError
 from layerfair.rpc.reports import ServerHealth
 from layerfair.server import model_capacity
@@ -62,6 +63,16 @@ def test_growth_is_refused_unless_all_models_fit(tmp_path):
         for name in ("default", "loans"):
             run_command(kit, "cluster", "set", "retained_versions=50", "--model", name)
         run_command(kit, "member", "add", "added")
+
+
+def test_server_reports_its_reserve_to_the_capacity_check(tmp_path):
+    """The versions need half of the free space, so only the reserve can refuse them."""
+    free_bytes, weights = shutil.disk_usage(tmp_path).free, create_weights(row_count=800)
+    version_count = free_bytes // 2 // sum(array.nbytes for array in weights.values())
+    with start_cluster(tmp_path, weights, limits=Limits(reserved_disk_bytes=1 << 60)) as cluster:
+        kit, setting = cluster.admin_kit, f"retained_versions={version_count}"
+        wait_until(lambda: RawApi(kit).get_json("/v1/status")["servers"][0]["free_disk_bytes"])
+        assert "does not fit" in run_command(kit, "cluster", "set", setting, expected_code=1)
 
 
 def test_spare_files_count_as_free_space(tmp_path):
@@ -142,3 +153,12 @@ def test_single_model_is_refused_only_if_its_minimum_exceeds_a_majority(
     loads = (create_load(*counts) for counts in (after, before))
     with pytest.raises(RequestError, match=f"MB of {shortage}") if shortage else nullcontext():
         check_single_model(create_node(*reports), build_snapshot({}), *loads)
+
+
+def test_replacement_of_a_single_model_does_not_count_its_retained_versions():
+    """The 200 versions fit in 1 GB at 4 MB each, and not at 16 MB."""
+    larger = ModelLoad(build_schema({"weight": np.zeros((4000, 1000), np.float32)}), 10, 200)
+    node = create_node(*[create_report(2)] * 3)
+    check_single_model(node, build_snapshot({}), larger, create_load(10, 200))
+    with pytest.raises(RequestError, match="MB of disk space"):
+        check_single_model(node, build_snapshot({}), larger, create_load(10, 199))

@@ -136,6 +136,8 @@ def test_licence_in_a_later_release_needs_no_preprocess(cluster, tmp_path):
     (licence_path := tmp_path / "LICENSE").write_text("text")
     run_command(cluster.admin_kit, "attachment", "add", licence_path)
     release_model(cluster, create_model([2 * value for value in TRUE_WEIGHT]))
+    (notice_path := tmp_path / "NOTICE").write_text("attached after the release")
+    run_command(cluster.admin_kit, "attachment", "add", notice_path)
     assert update_scorer(*arguments, refit=False).previous
     assert "LICENSE" in Scorer(path).attachments
 
