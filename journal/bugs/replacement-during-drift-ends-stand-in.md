@@ -12,5 +12,5 @@
   which was meant to discard a release with wrong labels: the absent members' accuracy fell from 85.9% to 58.4%. It now stays at 86.5% or more, as before.
 - **Cost:** The worker computes every member's targets once more. Its role may download retained versions. A worker of 0.5.0 sends no result while old targets await the comparison.
 - **Still open:** The inference from the losses stays for other members, because nothing else shows that a replacement is untrained. A group that left two rounds before the replacement had no targets yet, and fell to 70.7.
-- **Tests:** `test_trained_replacement_is_preserved_without_a_release_and_while_losses_fall`, and an expected failure for the open case, in `tests/stand_ins/test_stand_in_lifetime.py`.
+- **Tests:** `test_trained_replacement_is_preserved_while_losses_fall`, and an expected failure for the open case, in `tests/stand_ins/test_stand_in_lifetime.py`.
   Two earlier tests there replaced the model by nearly the same weights, and required that the targets go. One replacement now has the classes in the other order, and one a tenth of the spread.

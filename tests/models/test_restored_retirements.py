@@ -48,3 +48,31 @@ def test_restore_serves_no_release_whose_updates_its_retirement_rejects(tmp_path
             run_command(restored.admin_kit, "models", "add", "successor", "--from", "ended")
             assert connect_to_model(source, "successor")[0].fetch_model().digest == committed.digest
             run_command(restored.admin_kit, "backup", "create", tmp_path / "second-backup")
+
+
+def test_restore_repeats_a_retirement_on_a_backup_with_an_aborted_release(tmp_path):
+    with start_cluster(tmp_path / "source", round_seconds=0.1, evaluation_timeout=0.1) as source:
+        admin, options = source.admin_kit, ("--model", "ended")
+        add_model(source, "ended", "--set", "release_approval=manual")
+        member = connect_to_model(source, "ended")[0]
+        run_command(admin, "model", "release", 0, *options)
+        initial, committed = member.fetch_model(), member.complete_round()
+        assert member.put_update("aborted", committed, committed.create_delta(1)).status == 200
+        member.fetch_model(1)
+        run_command(admin, "model", "release", 2, *options)
+        run_command(admin, "model", "rollback", 1, *options)
+        member.fetch_model(2)
+        run_command(admin, "backup", "create", tmp_path / "backup")
+        run_command(admin, "model", "release", 1, *options)
+        run_command(admin, "models", "retire", "ended")
+        source.servers[0].kill()
+
+        with restore_cluster(source, tmp_path / "backup", tmp_path / "restored") as restored:
+            member = connect_to_model(source, "ended")[0]
+            assert member.get_receipt("aborted")["state"] == "rejected"
+            releases = member.get_json("/v1/retained-releases")["releases"]
+            assert [release["digest"] for release in releases] == [initial.digest]
+            assert member.request("GET", "/v1/release").status == 404
+            run_command(restored.admin_kit, "models", "add", "successor", "--from", "ended")
+            assert connect_to_model(source, "successor")[0].fetch_model().digest == committed.digest
+            run_command(restored.admin_kit, "backup", "create", tmp_path / "second-backup")

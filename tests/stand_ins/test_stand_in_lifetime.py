@@ -133,7 +133,8 @@ def test_absent_members_keep_their_stand_in_across_a_replacement_and_a_restore(t
         run_represented_round(federation, ABSENT_IDS[:1])
 
 
-def test_trained_replacement_is_preserved_without_a_release_and_while_losses_fall(tmp_path):
+@pytest.mark.parametrize("is_released", [False, True])
+def test_trained_replacement_is_preserved_while_losses_fall(tmp_path, is_released):
     with create_cluster(tmp_path) as cluster:
         federation, kit = Federation(cluster), add_credential(cluster.admin_kit, "w", "worker")
         federation.run_until_overdue()
@@ -141,6 +142,8 @@ def test_trained_replacement_is_preserved_without_a_release_and_while_losses_fal
             federation.wait_for_result()
         replace_model(federation, write_scaled_model(tmp_path / "new", 1, has_program=False))
         replacement = federation.model
+        if is_released:
+            release_version(federation, replacement.version)
         federation.run_round()
         # As in a recovery from drift, which here precedes the worker's first task.
         evaluations = dict.fromkeys(PRESENT_IDS, replace(EVALUATION, loss=EVALUATION.loss / 3))
@@ -190,15 +193,19 @@ def test_members_whose_history_has_expired_are_counted(tmp_path, settings):
         assert federation.get_task() is None
 
 
-def test_absent_members_are_not_held_to_the_first_release_of_an_untrained_replacement(tmp_path):
+@pytest.mark.parametrize("is_released_at_once", [False, True])
+def test_absent_members_are_not_held_to_the_first_release_of_an_untrained_replacement(
+    tmp_path, is_released_at_once
+):
     with create_cluster(tmp_path) as cluster, run_worker_thread(cluster.admin_kit, create_model()):
         federation = Federation(cluster)
         federation.run_until_overdue()
         federation.wait_for_result()
         replace_model(federation, write_scaled_model(tmp_path / "new", 0.1, has_program=False))
-        federation.run_round()
-        federation.wait_for_result()
-        assert federation.read_files()["targets"] == {}
+        if not is_released_at_once:
+            federation.run_round()
+            federation.wait_for_result()
+            assert federation.read_files()["targets"] == {}
         release_version(federation, federation.model.version)
         federation.run_round()
         run_represented_round(federation)

@@ -6,7 +6,10 @@ row. A worker therefore never causes the collection of a row that a round is rea
 
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import TypeVar
+from operator import not_
+from typing import Annotated, TypeVar
+
+from pydantic import Field
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import AggregatorState
@@ -50,6 +53,8 @@ class StoredTargets:
 
     file: ObjectReference
     release_version: int
+    matches_old_targets: Annotated[bool, Field(exclude_if=not_)] = False
+    """Whether they are a replacement's first outputs, and resemble the replaced model's targets."""
 
 
 @dataclass(frozen=True)
@@ -167,18 +172,18 @@ def select_preserved_versions(
 
     Its first release then has nothing to preserve for the members that have not attended since,
     and a stand-in would only keep them from gaining from the others. A recovery from drift halves
-    the losses too, so they do not decide for a member with targets from before that training.
+    the losses too, so they do not decide for a member whose old targets match, or may still do so.
     """
     has_fallen = [
         loss.latest < _UNTRAINED_LOSS_RATIO * loss.first for loss in state.losses.values()
     ]
     if 2 * sum(has_fallen) <= len(has_fallen):
         return earlier_versions
-    version = get_record(snapshot, keys.PUBLISHED, Published).lineage.schema_version
+    replaced_ids = list_replaced_ids(snapshot)
     return {
         key: earlier_versions[key]
         for key, stored in get_targets(snapshot).items()
-        if key in earlier_versions and stored.release_version <= version
+        if key in earlier_versions and (stored.matches_old_targets or key in replaced_ids)
     }
 
 

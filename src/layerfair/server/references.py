@@ -72,22 +72,24 @@ async def store_targets(
         raise RequestError("conflict", f"{member_id!r:.80} has no reference {reference_id!r:.80}")
     releases = list_retained_releases(snapshot)
     versions = [release.version for release in releases if release.model.digest == release_digest]
-    if not select_valid_versions(snapshot, versions) and member_id in list_replaced_ids(snapshot):
+    is_match = False
+    if member_id in list_replaced_ids(snapshot):
         replacement = await read_replacement(context, snapshot)
         if replacement and replacement.model.digest == release_digest:
             old_file = get_targets(snapshot)[member_id].file
-            if not await _match_old_targets(context, reference.file, targets, old_file):
+            if is_match := await _match_old_targets(context, reference.file, targets, old_file):
+                versions = [replacement.version]
+            elif not select_valid_versions(snapshot, versions):
                 deletion = Transaction(get_revisions(snapshot, key), deletes=[key])
                 await context.metadata.commit(deletion)
                 raise RequestError("conflict", "the outputs differ from the replaced model's")
-            versions = [replacement.version]
     if not (valid_versions := select_valid_versions(snapshot, versions)):
         raise RequestError(
             "conflict",
             f"the release with digest {release_digest!r:.80} is unknown, discarded or withdrawn",
         )
     file = create_reference("targets", len(content))
-    puts = {key: encode_json(StoredTargets(file, min(valid_versions)))}
+    puts = {key: encode_json(StoredTargets(file, min(valid_versions), is_match))}
     revisions = get_revisions(snapshot, reference_key)
     await _commit_file(context, file, content, Transaction(revisions, puts))
 
